@@ -1,0 +1,45 @@
+package larkspur.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.api.v1.NodeReport;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+
+/** The cluster as the API sees it from one node. All calls, both ways, are on the loop, and each callback runs once. */
+public interface Cluster {
+    /** This node's number. */
+    int self();
+
+    /** The URL of each node's API, by number. */
+    List<String> nodeUrls();
+
+    int shards();
+
+    /** The nodes that hold a shard's intake, with the one believed to lead first. */
+    List<Integer> nodesOf(int shard);
+
+    /**
+     * Asks a shard's intake, wherever its leader is. A reply is linearizable, and what it reports is committed.
+     *
+     * @param wait how long a read may wait for a change
+     */
+    void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback);
+
+    /** Asks a node about itself; empty if it doesn't answer within a second. */
+    void report(int node, Consumer<Optional<NodeReport>> callback);
+
+    /** How a request ended. */
+    sealed interface Outcome {}
+
+    /** Intake's answer. */
+    record Answered(Reply reply) implements Outcome {}
+
+    /** The request may or may not have had its effect. */
+    enum Undecided implements Outcome {
+        OVERLOADED,
+        UNAVAILABLE
+    }
+}

@@ -1,0 +1,5 @@
+/** The HTTP API for storefronts and operators. */
+@NullMarked
+package larkspur.api;
+
+import org.jspecify.annotations.NullMarked;

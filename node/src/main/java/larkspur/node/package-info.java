@@ -1,0 +1,5 @@
+/** Wires one node together. */
+@NullMarked
+package larkspur.node;
+
+import org.jspecify.annotations.NullMarked;

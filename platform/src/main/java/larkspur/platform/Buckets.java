@@ -1,0 +1,23 @@
+package larkspur.platform;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.zip.CRC32;
+
+/** The routing rule: a customer hashes to a bucket, and a shard is a range of buckets. */
+public final class Buckets {
+    public static final int COUNT = 1 << 16;
+
+    private Buckets() {}
+
+    /** The low 16 bits of the id's CRC-32, which every language has. */
+    public static int of(String customer) {
+        CRC32 crc = new CRC32();
+        crc.update(customer.getBytes(UTF_8));
+        return (int) (crc.getValue() % COUNT);
+    }
+
+    public static int shardOf(int bucket, int shards) {
+        return (int) ((long) bucket * shards / COUNT);
+    }
+}

@@ -1,0 +1,21 @@
+package larkspur.platform;
+
+import java.time.Duration;
+
+/** The one thread that owns a node's state. Production drives it with sockets, and tests with a seeded scheduler. */
+public interface Loop {
+    /** Monotonic time. Only differences mean anything. */
+    long nanoTime();
+
+    /** Runs the task on the loop, after the current one. The only method here that other threads may call. */
+    void execute(Runnable task);
+
+    /** Runs the task on the loop once the delay has passed. */
+    Timer schedule(Duration delay, Runnable task);
+
+    /** A scheduled task. */
+    interface Timer {
+        /** Does nothing if the task has run. */
+        void cancel();
+    }
+}

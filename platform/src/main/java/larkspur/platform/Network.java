@@ -1,0 +1,36 @@
+package larkspur.platform;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+
+/**
+ * Messages between the nodes of one cluster, which are named by number. A message may be lost, repeated or overtaken, but
+ * never changed. All calls, both ways, are on the loop.
+ */
+public interface Network {
+    /** Keeps the layers that share a connection apart. The numbers are part of the wire format. */
+    enum Topic {
+        REPLICATION(1),
+        SAGA(2),
+        NODE(3);
+
+        public final int number;
+
+        Topic(int number) {
+            this.number = number;
+        }
+    }
+
+    /** Queues a message for the tick's flush. It is dropped if the peer is away or too much is queued for it. */
+    void send(int node, Topic topic, MessageLite message);
+
+    /** Sets the one receiver of a topic. */
+    void listen(Topic topic, Receiver receiver);
+
+    /** Takes the messages of one topic. */
+    interface Receiver {
+        /** The message may be kept. */
+        void receive(int fromNode, ByteString message) throws InvalidProtocolBufferException;
+    }
+}

@@ -1,0 +1,63 @@
+package larkspur.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replicated map of sorted keys, as its leader sees it during one term. It is handed over once every entry of earlier
+ * terms has been applied. Reads see this leader's writes at once, committed or not, so nothing that was read or written may
+ * leave the node before {@link #whenCommitted} or {@link #whenConfirmed} says so.
+ *
+ * <p>All writes made between two ticks share one Raft entry, and so commit together or not at all. Entries commit in order,
+ * and none commits without those before it. Keys sort as unsigned bytes, and their first byte names a table. Use it only on
+ * the loop, and never after {@link Leader#deposed}.
+ */
+public interface Store {
+    @Nullable
+    ByteString get(ByteString key);
+
+    /**
+     * Visits the rows from {@code from} up to but excluding {@code to}, in order, until the visitor returns false. Both
+     * bounds are in one table. The visitor must not write.
+     */
+    void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor);
+
+    /** Writes a row that the caller knows to be absent. If it is deleted before a checkpoint, it never reaches RocksDB. */
+    void insert(ByteString key, ByteString value);
+
+    void put(ByteString key, ByteString value);
+
+    void delete(ByteString key);
+
+    /** Deletes a range of one table, as {@link #scan} bounds it, without a write for each row. Meant to be rare. */
+    void deleteRange(ByteString from, ByteString to);
+
+    /**
+     * Runs the task once every write made so far, and the rest of this tick's entry, is synced on a majority and committed.
+     * Never runs it within this call, or after {@link Leader#deposed}. Tasks run in the order given, and may use the store.
+     * Makes this tick seal, so that {@link Leader#sealing} is called even if nothing has been written.
+     */
+    void whenCommitted(Runnable task);
+
+    /**
+     * Like {@link #whenCommitted}, and also waits until a majority has acknowledged this leader after this call. What was read
+     * before the call is then linearizable. Costs nothing more in a tick that writes.
+     */
+    void whenConfirmed(Runnable task);
+
+    /** The size of the writes that have not committed, for back-pressure. */
+    long uncommittedBytes();
+
+    /** Whoever works on a store while this node leads it. */
+    interface Leader {
+        /** Called just before a tick's entry is sealed. What it writes joins that entry. */
+        void sealing();
+
+        /**
+         * The term is over, or is being handed on. Writes that had not committed may or may not commit, and waiting tasks
+         * are dropped.
+         */
+        void deposed();
+    }
+}

@@ -1,0 +1,5 @@
+/** Stores replicated by Raft. */
+@NullMarked
+package larkspur.replication;
+
+import org.jspecify.annotations.NullMarked;

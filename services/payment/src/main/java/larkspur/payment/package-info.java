@@ -1,0 +1,5 @@
+/** Holds, captures and releases money. */
+@NullMarked
+package larkspur.payment;
+
+import org.jspecify.annotations.NullMarked;

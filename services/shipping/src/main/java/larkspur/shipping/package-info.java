@@ -1,0 +1,5 @@
+/** Books shipments. */
+@NullMarked
+package larkspur.shipping;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>larkspur</groupId>
+    <artifactId>larkspur</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>stock</artifactId>
+  <description>Reserves and releases goods</description>
+  <dependencies>
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>step</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

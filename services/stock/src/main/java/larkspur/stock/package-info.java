@@ -1,0 +1,5 @@
+/** Reserves and releases goods. */
+@NullMarked
+package larkspur.stock;
+
+import org.jspecify.annotations.NullMarked;

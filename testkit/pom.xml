@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>larkspur</groupId>
+    <artifactId>larkspur</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>testkit</artifactId>
+  <description>A seeded clock, network and disk for deterministic tests</description>
+  <dependencies>
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

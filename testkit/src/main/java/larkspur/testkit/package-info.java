@@ -1,0 +1,5 @@
+/** A seeded clock, network and disk for deterministic tests. */
+@NullMarked
+package larkspur.testkit;
+
+import org.jspecify.annotations.NullMarked;
