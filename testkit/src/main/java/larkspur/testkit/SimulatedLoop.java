@@ -1,0 +1,85 @@
+package larkspur.testkit;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import larkspur.platform.Loop;
+
+/** One process's tasks, in the order in which they fell due. */
+final class SimulatedLoop implements Loop {
+    private final Simulation simulation;
+    private final long originNanos;
+    private final Queue<Runnable> due = new ArrayDeque<>();
+    private boolean paused;
+    private boolean dead;
+
+    SimulatedLoop(Simulation simulation, long originNanos) {
+        this.simulation = simulation;
+        this.originNanos = originNanos;
+    }
+
+    @Override
+    public long nanoTime() {
+        return originNanos + simulation.nowNanos();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        if (!dead) {
+            due.add(task);
+            simulation.after(0, this::runOne);
+        }
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        Scheduled scheduled = new Scheduled(task);
+        simulation.after(delay.toNanos(), () -> execute(scheduled));
+        return scheduled;
+    }
+
+    private void runOne() {
+        if (!paused && !due.isEmpty()) {
+            due.remove().run();
+        }
+    }
+
+    void pause() {
+        paused = true;
+    }
+
+    void resume() {
+        paused = false;
+        due.forEach(_ -> simulation.after(0, this::runOne));
+    }
+
+    void kill() {
+        dead = true;
+        due.clear();
+    }
+
+    boolean isDead() {
+        return dead;
+    }
+
+    private static final class Scheduled implements Timer, Runnable {
+        private final Runnable task;
+        private boolean cancelled;
+
+        Scheduled(Runnable task) {
+            this.task = task;
+        }
+
+        @Override
+        public void run() {
+            if (!cancelled) {
+                task.run();
+            }
+        }
+
+        @Override
+        public void cancel() {
+            cancelled = true;
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package larkspur.testkit;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import larkspur.platform.Network;
+import larkspur.platform.Ticker;
+
+/** The wires between nodes. What a node sends to one peer in one tick is a packet, which arrives whole or not at all. */
+public final class SimulatedNetwork {
+    /**
+     * How packets fare.
+     *
+     * @param jitter a random extra delay of up to this much, which lets packets overtake each other
+     * @param loss the chance, from 0 to 1, that a packet is lost
+     * @param duplication the chance that it is sent twice
+     */
+    public record Conditions(Duration delay, Duration jitter, double loss, double duplication) {
+        public static final Conditions CALM = new Conditions(Duration.ofNanos(250_000), Duration.ZERO, 0, 0);
+        public static final Conditions ROUGH = new Conditions(Duration.ofMillis(1), Duration.ofMillis(20), 0.03, 0.03);
+    }
+
+    private record Link(int from, int to) {}
+
+    private record Message(Network.Topic topic, ByteString bytes) {}
+
+    private final Simulation simulation;
+    private final RandomGenerator random;
+    private final Map<Integer, Port> ports = new HashMap<>();
+    private final Set<Link> cut = new HashSet<>();
+    private Conditions conditions = Conditions.CALM;
+    private long packetsSent;
+
+    SimulatedNetwork(Simulation simulation, RandomGenerator random) {
+        this.simulation = simulation;
+        this.random = random;
+    }
+
+    public void set(Conditions conditions) {
+        this.conditions = conditions;
+    }
+
+    /** Loses everything that one node sends to another, but not what comes back. */
+    public void cut(int from, int to) {
+        cut.add(new Link(from, to));
+    }
+
+    /** Cuts a node off, both ways, from every node that has been started. */
+    public void isolate(int node) {
+        for (int other : ports.keySet()) {
+            if (other != node) {
+                cut(node, other);
+                cut(other, node);
+            }
+        }
+    }
+
+    /** Undoes every cut. */
+    public void heal() {
+        cut.clear();
+    }
+
+    public long packetsSent() {
+        return packetsSent;
+    }
+
+    Network attach(int node, SimulatedLoop loop, Ticker ticker) {
+        Port port = new Port(node, loop, ticker);
+        Port last = ports.put(node, port);
+        if (last != null && !last.loop.isDead()) {
+            throw new IllegalStateException("Node " + node + " is still running");
+        }
+        return port;
+    }
+
+    private void transmit(Link link, List<Message> packet) {
+        packetsSent++;
+        int copies = random.nextDouble() < conditions.duplication ? 2 : 1;
+        for (int copy = 0; copy < copies; copy++) {
+            if (!cut.contains(link) && random.nextDouble() >= conditions.loss) {
+                long delayNanos = conditions.delay.toNanos() + random.nextLong(conditions.jitter.toNanos() + 1);
+                simulation.after(delayNanos, () -> arrive(link, packet));
+            }
+        }
+    }
+
+    /** A packet goes to whichever process runs on arrival, so a restarted node can hear what was meant for its past. */
+    private void arrive(Link link, List<Message> packet) {
+        Port port = ports.get(link.to);
+        if (port != null) {
+            port.loop.execute(() -> packet.forEach(message -> port.deliver(link.from, message)));
+        }
+    }
+
+    private final class Port implements Network {
+        private final int node;
+        private final SimulatedLoop loop;
+        private final Ticker.Job flush;
+        private final Map<Topic, Receiver> receivers = new EnumMap<>(Topic.class);
+        private final Map<Integer, List<Message>> queued = new TreeMap<>();
+
+        Port(int node, SimulatedLoop loop, Ticker ticker) {
+            this.node = node;
+            this.loop = loop;
+            this.flush = ticker.job(Ticker.Phase.FLUSH, this::flush);
+        }
+
+        @Override
+        public void send(int to, Topic topic, MessageLite message) {
+            queued.computeIfAbsent(to, _ -> new ArrayList<>()).add(new Message(topic, message.toByteString()));
+            flush.request();
+        }
+
+        @Override
+        public void listen(Topic topic, Receiver receiver) {
+            receivers.put(topic, receiver);
+        }
+
+        private void flush() {
+            if (!loop.isDead()) {
+                queued.forEach((to, packet) -> transmit(new Link(node, to), packet));
+            }
+            queued.clear();
+        }
+
+        private void deliver(int from, Message message) {
+            Receiver receiver = receivers.get(message.topic);
+            if (receiver != null) {
+                try {
+                    receiver.receive(from, message.bytes);
+                } catch (InvalidProtocolBufferException e) {
+                    throw new AssertionError("Node " + node + " could not read what node " + from + " sent", e);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package larkspur.testkit;
+
+import larkspur.platform.Loop;
+import larkspur.platform.Network;
+import larkspur.platform.Ticker;
+
+/** One life of a node, from its start until it is killed. */
+public final class SimulatedProcess {
+    private final int node;
+    private final SimulatedLoop loop;
+    private final Ticker ticker;
+    private final Network network;
+
+    SimulatedProcess(int node, SimulatedLoop loop, SimulatedNetwork wires) {
+        this.node = node;
+        this.loop = loop;
+        this.ticker = new Ticker(loop);
+        this.network = wires.attach(node, loop, ticker);
+    }
+
+    public int node() {
+        return node;
+    }
+
+    public Loop loop() {
+        return loop;
+    }
+
+    public Ticker ticker() {
+        return ticker;
+    }
+
+    public Network network() {
+        return network;
+    }
+
+    /** Runs no task until {@link #resume}. Its clock goes on, and timers and messages pile up, as in a long collection. */
+    public void pause() {
+        loop.pause();
+    }
+
+    public void resume() {
+        loop.resume();
+    }
+
+    /** Runs nothing more, and sends nothing that it had not flushed. */
+    public void kill() {
+        loop.kill();
+    }
+
+    public boolean isAlive() {
+        return !loop.isDead();
+    }
+}

@@ -1,0 +1,89 @@
+package larkspur.testkit;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import larkspur.platform.Loop;
+
+/**
+ * A whole cluster on one thread and a made-up clock, so that a seed decides everything that happens. Whatever a task throws
+ * comes out of the call that is running the simulation.
+ */
+public final class Simulation {
+    private record Event(long atNanos, long sequence, Runnable task) {}
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::sequence));
+    private final long seed;
+    private final SplittableRandom random;
+    private final SimulatedNetwork network;
+    private final SimulatedLoop loop;
+    private long nowNanos;
+    private long sequence;
+
+    public Simulation(long seed) {
+        this.seed = seed;
+        this.random = new SplittableRandom(seed);
+        this.network = new SimulatedNetwork(this, random.split());
+        this.loop = new SimulatedLoop(this, 0);
+    }
+
+    /** A generator of its own for one user, so that users don't disturb each other's draws. */
+    public RandomGenerator newRandom() {
+        return random.split();
+    }
+
+    public SimulatedNetwork network() {
+        return network;
+    }
+
+    /** A loop outside every node, for clients and the test's own script. It tells the true time. */
+    public Loop loop() {
+        return loop;
+    }
+
+    /** Starts a process on a node, whose last process must be dead. */
+    public SimulatedProcess start(int node) {
+        // Each process counts from its own origin, as System.nanoTime does.
+        return new SimulatedProcess(node, new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)), network);
+    }
+
+    public void runFor(Duration time) {
+        runWhile(() -> true, time);
+    }
+
+    /** Runs until the condition holds, which is tested after every task. Returns how long that took. */
+    public Duration runUntil(BooleanSupplier condition, Duration limit) {
+        long startNanos = nowNanos;
+        if (runWhile(() -> !condition.getAsBoolean(), limit)) {
+            throw new AssertionError("Still waiting after " + limit + " with seed " + seed);
+        }
+        return Duration.ofNanos(nowNanos - startNanos);
+    }
+
+    private boolean runWhile(BooleanSupplier condition, Duration limit) {
+        long endNanos = nowNanos + limit.toNanos();
+        while (condition.getAsBoolean()) {
+            Event next = events.peek();
+            if (next == null || next.atNanos > endNanos) {
+                nowNanos = endNanos;
+                return true;
+            }
+            events.remove();
+            nowNanos = next.atNanos;
+            next.task.run();
+        }
+        return false;
+    }
+
+    long nowNanos() {
+        return nowNanos;
+    }
+
+    void after(long delayNanos, Runnable task) {
+        events.add(new Event(nowNanos + Math.max(0, delayNanos), sequence++, task));
+    }
+}
