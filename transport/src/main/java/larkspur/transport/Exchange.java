@@ -1,0 +1,22 @@
+package larkspur.transport;
+
+import java.util.Iterator;
+
+/**
+ * A request and the right to answer it once: now, later or never. All calls are on the loop. Answering a caller who has gone
+ * does nothing.
+ */
+public interface Exchange {
+    HttpRequest request();
+
+    void respond(HttpResponse response);
+
+    /** Answers with a body of any size. The next chunk is asked for, on the loop, only when the caller has room for it. */
+    void stream(int status, Headers headers, Iterator<byte[]> chunks);
+
+    /** Sets the one task to run if the caller resets the stream, or the connection closes, before the answer is complete. */
+    void onAbandoned(Runnable task);
+
+    /** Closes the whole connection, abandoning every exchange on it. */
+    void closeConnection();
+}

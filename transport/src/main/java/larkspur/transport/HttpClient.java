@@ -1,0 +1,22 @@
+package larkspur.transport;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Sends requests to one server. All calls, both ways, are on the loop. */
+public interface HttpClient {
+    /**
+     * Sends the request at most once, and never after its timeout. The callback runs exactly once, and never inside this call.
+     * Keep to a few distinct timeouts: each has its own queue.
+     */
+    void send(HttpRequest request, Duration timeout, Consumer<Result> callback);
+
+    /** How a request ended. */
+    sealed interface Result permits HttpResponse, NotSent, InDoubt {}
+
+    /** The server has certainly not acted on the request, and never will. */
+    record NotSent(String cause) implements Result {}
+
+    /** The request may have arrived, or may yet. */
+    record InDoubt(String cause) implements Result {}
+}

@@ -1,0 +1,129 @@
+package larkspur.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import larkspur.platform.Loop;
+import larkspur.platform.Ticker;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A loop on a real thread, which also serves its sockets. Code that throws on it may have left state half changed, so the
+ * process halts and recovers from its disk.
+ */
+public final class NettyLoop implements Loop, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
+    private static final Duration LAG_PROBE_PERIOD = Duration.ofMillis(20);
+    private static final int LAG_SMOOTHING = 8;
+    private static final int EXIT_INTERNAL_ERROR = 70;
+
+    private final EventLoopGroup group;
+    private final EventLoop thread;
+    private final Ticker ticker;
+    private final Flusher flusher;
+    private long lagNanos;
+
+    /** Starts the thread, which keeps the process alive until the loop is closed. */
+    public NettyLoop(String threadName) {
+        this(threadName, Duration.ZERO);
+    }
+
+    /** @param flushGap the least time between two flushes of HTTP writes, to share packets as a proxy would */
+    public NettyLoop(String threadName, Duration flushGap) {
+        group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), NioIoHandler.newFactory());
+        thread = group.next();
+        ticker = new Ticker(this);
+        flusher = new Flusher(this, ticker, flushGap);
+        execute(this::probeLag);
+    }
+
+    public Ticker ticker() {
+        return ticker;
+    }
+
+    /** How late timers run, smoothed over the last few probes. Read it on the loop. */
+    public long lagNanos() {
+        return lagNanos;
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    /** A closed loop drops the task: other threads may finish their work after it. */
+    @Override
+    public void execute(Runnable task) {
+        try {
+            thread.execute(() -> guard(task));
+        } catch (RejectedExecutionException closed) {
+            LOG.debug("Dropped a task: the loop is closed");
+        }
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        Future<?> scheduled = thread.schedule(() -> guard(task), delay.toNanos(), NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    /** Computes a value on the loop and waits for it, for starting and stopping things from any thread. */
+    public <T> T call(Supplier<T> task) {
+        return thread.inEventLoop()
+                ? task.get()
+                : CompletableFuture.supplyAsync(task, thread).join();
+    }
+
+    /** Closes the loop's sockets and, if called from another thread, waits for the thread to end. */
+    @Override
+    public void close() {
+        Future<?> ended = group.shutdownGracefully(0, 5, SECONDS);
+        if (!thread.inEventLoop()) {
+            ended.awaitUninterruptibly();
+        }
+    }
+
+    EventLoop thread() {
+        return thread;
+    }
+
+    Flusher flusher() {
+        return flusher;
+    }
+
+    /** Runs the application's code, whose exceptions Netty would log and swallow. */
+    static void guard(Runnable task) {
+        try {
+            task.run();
+        } catch (Throwable bug) {
+            halt(bug);
+        }
+    }
+
+    static void halt(Throwable bug) {
+        try {
+            LOG.error("Halting on an internal error", bug);
+        } finally {
+            Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
+        }
+    }
+
+    private void probeLag() {
+        long due = nanoTime() + LAG_PROBE_PERIOD.toNanos();
+        schedule(LAG_PROBE_PERIOD, () -> {
+            lagNanos += (Math.max(0, nanoTime() - due) - lagNanos) / LAG_SMOOTHING;
+            probeLag();
+        });
+    }
+}
