@@ -1,0 +1,157 @@
+package larkspur.load;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * A mixin that names a cluster, by the folder that {@code up} wrote or by addresses and keys. A flag wins over the folder,
+ * and the folder over the environment. A command asks only for what it needs, and gets a {@link ParameterException} that
+ * says what to pass if that is missing.
+ */
+public final class ClusterOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Option(names = "--dir", paramLabel = "D", description = "The folder given to `up`.")
+    private @Nullable Path dir;
+
+    @Option(names = "--url", paramLabel = "URL", split = ",", description = "A node, instead of --dir. Repeatable.")
+    private @Nullable List<String> urls;
+
+    @Option(names = "--storefront-key", paramLabel = "KEY", description = "Or set LARKSPUR_STOREFRONT_KEY.")
+    private @Nullable String storefrontKey;
+
+    @Option(names = "--operator-key", paramLabel = "KEY", description = "Or set LARKSPUR_OPERATOR_KEY.")
+    private @Nullable String operatorKey;
+
+    @Option(names = "--payment-url", paramLabel = "URL", description = "The payment simulator.")
+    private @Nullable String paymentUrl;
+
+    @Option(names = "--warehouse-url", paramLabel = "URL", description = "The warehouse simulator.")
+    private @Nullable String warehouseUrl;
+
+    @Option(
+            names = "--history-dir",
+            paramLabel = "FOLDER",
+            description = "Where loads keep their histories. Default: D/histories, or ./histories without --dir.")
+    private @Nullable Path historyDir;
+
+    /** At least one. Like the other URLs here, each is a scheme, a host and a port, with no path. */
+    public List<URI> nodes() {
+        List<String> typed = urls != null
+                ? urls
+                : file().path("nodes")
+                        .valueStream()
+                        .map(node -> node.path("url").asString(""))
+                        .toList();
+        if (typed.isEmpty()) {
+            throw refusal(
+                    dir == null
+                            ? "Name a cluster with --dir D, or with --url and its keys"
+                            : dir.resolve("cluster.json") + " lists no nodes");
+        }
+        return typed.stream().map(this::url).toList();
+    }
+
+    public String storefrontKey() {
+        return key(storefrontKey, "storefront_key", "LARKSPUR_STOREFRONT_KEY");
+    }
+
+    public String operatorKey() {
+        return key(operatorKey, "operator_key", "LARKSPUR_OPERATOR_KEY");
+    }
+
+    public URI paymentUrl() {
+        return url(setting(paymentUrl, "payment_url", "LARKSPUR_PAYMENT_URL"));
+    }
+
+    public URI warehouseUrl() {
+        return url(setting(warehouseUrl, "warehouse_url", "LARKSPUR_WAREHOUSE_URL"));
+    }
+
+    public Path historyDir() {
+        return historyDir != null
+                ? historyDir
+                : Objects.requireNonNullElse(dir, Path.of("")).resolve("histories");
+    }
+
+    /** Everything at once. */
+    public Target target() {
+        return new Target(nodes(), storefrontKey(), operatorKey(), paymentUrl(), warehouseUrl(), historyDir());
+    }
+
+    private String key(@Nullable String flag, String field, String variable) {
+        String key = setting(flag, field, variable);
+        if (!key.matches("[!-~]+")) {
+            throw refusal("The " + field.replace('_', ' ') + " holds a space or a character that no key has");
+        }
+        return key;
+    }
+
+    private String setting(@Nullable String flag, String field, String variable) {
+        String value = flag != null
+                ? flag
+                : file().path(field).asString(System.getenv().getOrDefault(variable, ""));
+        if (value.isBlank()) {
+            throw refusal("Missing --%s: pass it, set %s, or use --dir with a cluster.json that has %s"
+                    .formatted(field.replace('_', '-'), variable, field));
+        }
+        return value.strip();
+    }
+
+    private JsonNode file() {
+        if (dir == null) {
+            return MissingNode.getInstance();
+        }
+        Path file = dir.resolve("cluster.json");
+        if (!Files.exists(file)) {
+            throw refusal("No cluster in %s: it has no cluster.json. Start one with `larkspur up --dir %s`"
+                    .formatted(dir, dir));
+        }
+        if (!Files.isReadable(file) || Files.isDirectory(file)) {
+            throw refusal("Can't read " + file + ": only the user who ran `up` may");
+        }
+        try {
+            return JsonMapper.shared().readTree(file);
+        } catch (JacksonException e) {
+            // The parser's own message may quote a key.
+            throw refusal(file + " is not valid JSON"
+                    + (e.getLocation() == null
+                            ? ""
+                            : ", at line " + e.getLocation().getLineNr()));
+        }
+    }
+
+    private URI url(String typed) {
+        String text = typed.strip();
+        try {
+            URI url = new URI(text.contains("://") ? text : "http://" + text).parseServerAuthority();
+            if ("http".equalsIgnoreCase(url.getScheme())
+                    && url.getHost() != null
+                    && url.getPort() <= 0xffff
+                    && url.getPath().matches("/*")) {
+                return new URI("http", null, url.getHost(), url.getPort() < 0 ? 80 : url.getPort(), null, null, null);
+            }
+            throw new URISyntaxException(text, "Expected http, a host and a port");
+        } catch (URISyntaxException _) {
+            throw refusal("'" + typed + "' is not an address like http://127.0.0.1:8080");
+        }
+    }
+
+    private ParameterException refusal(String message) {
+        return new ParameterException(command.commandLine(), message);
+    }
+}

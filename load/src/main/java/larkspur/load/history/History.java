@@ -1,0 +1,76 @@
+package larkspur.load.history;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import larkspur.load.v1.Event;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Run;
+import larkspur.platform.Buckets;
+
+/**
+ * One run's history, in a folder of its own. Exchanges are split by customer, in the same way for every run, so a checker
+ * can hold one partition of all the runs at a time.
+ */
+public record History(Path folder, Run run, List<Event> events) {
+    public static final int PARTITIONS = 64;
+
+    static final String RUN_FILE = "run.bin";
+    static final String EVENTS_FILE = "events.bin";
+
+    public History {
+        events = List.copyOf(events);
+    }
+
+    public static int partitionOf(String customer) {
+        return Buckets.shardOf(Buckets.of(customer), PARTITIONS);
+    }
+
+    /** The runs under the folder, oldest first; none if it doesn't exist. */
+    public static List<History> all(Path historyDir) throws IOException {
+        if (!Files.isDirectory(historyDir)) {
+            return List.of();
+        }
+        List<History> histories = new ArrayList<>();
+        try (Stream<Path> folders = Files.list(historyDir)) {
+            for (Path folder : folders.sorted().toList()) {
+                if (Files.exists(folder.resolve(RUN_FILE))) {
+                    histories.add(open(folder));
+                }
+            }
+        }
+        return histories;
+    }
+
+    public static History open(Path folder) throws IOException {
+        List<Run> runs = new ArrayList<>();
+        Blocks.read(folder.resolve(RUN_FILE), Run.parser(), runs::add);
+        if (runs.isEmpty()) {
+            throw new IOException(folder.resolve(RUN_FILE) + " is empty");
+        }
+        List<Event> events = new ArrayList<>();
+        Blocks.read(folder.resolve(EVENTS_FILE), Event.parser(), events::add);
+        return new History(folder, runs.getFirst(), events);
+    }
+
+    /**
+     * False if the load was killed or still runs. Then its last few seconds of requests may be missing, and the cluster
+     * may hold orders that the history doesn't name.
+     */
+    public boolean finished() {
+        return events.stream().anyMatch(event -> event.getKind() == Event.Kind.FINISHED);
+    }
+
+    /** Streams a partition's exchanges, roughly in the order in which they ended. Any thread may call it. */
+    public void read(int partition, Consumer<? super Exchange> each) throws IOException {
+        Blocks.read(partitionFile(folder, partition), Exchange.parser(), each);
+    }
+
+    static Path partitionFile(Path folder, int partition) {
+        return folder.resolve("exchanges-%02d.bin".formatted(partition));
+    }
+}

@@ -1,0 +1,177 @@
+package larkspur.load.history;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.util.Set;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads the API's orders into the history's form, streaming, since a load reads 100,000 a second. Unknown fields are
+ * skipped, and what can't be read throws a {@code JacksonException}.
+ */
+public final class OrderJson {
+    private static final Set<String> FINAL_STATUSES = Set.of("confirmed", "rejected", "cancelled");
+    private static final Set<String> FINAL_OUTCOMES =
+            Set.of("booked", "declined", "out_of_stock", "undeliverable", "cancelled");
+
+    private OrderJson() {}
+
+    public static boolean isFinal(SeenOrder order) {
+        return FINAL_STATUSES.contains(order.getStatus());
+    }
+
+    public static long digest(Contents contents) {
+        byte[] bytes = contents.toByteArray();
+        CRC32 high = new CRC32();
+        CRC32C low = new CRC32C();
+        high.update(bytes);
+        low.update(bytes);
+        return high.getValue() << 32 | low.getValue();
+    }
+
+    public static SeenOrder order(byte[] json) {
+        try (JsonParser in = open(json)) {
+            return order(in);
+        }
+    }
+
+    /** Adds a page's orders and its cursor to the exchange. */
+    public static void page(byte[] json, Exchange.Builder into) {
+        try (JsonParser in = open(json)) {
+            while (nextField(in)) {
+                switch (in.currentName()) {
+                    case "orders" -> {
+                        while (in.nextToken() == JsonToken.START_OBJECT) {
+                            into.addOrders(order(in));
+                        }
+                    }
+                    case "next_cursor" -> into.setNextCursor(text(in));
+                    default -> in.skipChildren();
+                }
+            }
+        }
+    }
+
+    private static JsonParser open(byte[] json) {
+        JsonParser in = JsonMapper.shared().createParser(json);
+        if (in.nextToken() != JsonToken.START_OBJECT) {
+            throw new StreamReadException(in, "Expected a JSON object");
+        }
+        return in;
+    }
+
+    private static SeenOrder order(JsonParser in) {
+        SeenOrder.Builder order = SeenOrder.newBuilder();
+        Contents.Builder contents = Contents.newBuilder();
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "id" -> order.setId(text(in));
+                case "customer" -> order.setCustomer(text(in));
+                case "version" -> order.setVersion(in.getLongValue());
+                case "status" -> order.setStatus(text(in));
+                case "step" -> order.setStep(text(in));
+                case "replays" -> order.setReplays(in.getIntValue());
+                case "attempt" -> order.setAttempt(in.getIntValue());
+                case "next_attempt_at" -> order.setNextAttemptMicros(micros(in, text(in)));
+                case "reason" -> order.setReason(text(in));
+                case "hold" -> order.setHold(text(in));
+                case "charge" -> order.setCharge(text(in));
+                case "tracking_number" -> order.setTrackingNumber(text(in));
+                case "total" -> order.setTotal(in.getLongValue());
+                case "accepted_at" -> order.setAcceptedMicros(micros(in, text(in)));
+                case "history" -> order.setFinalMicros(finalMicros(in));
+                case "currency" -> contents.setCurrency(text(in));
+                case "ship_to" -> contents.setShipTo(address(in));
+                case "lines" -> {
+                    while (in.nextToken() == JsonToken.START_OBJECT) {
+                        contents.addLines(line(in));
+                    }
+                }
+                default -> in.skipChildren();
+            }
+        }
+        return order.setContentsDigest(digest(contents.build())).build();
+    }
+
+    private static Contents.Line line(JsonParser in) {
+        Contents.Line.Builder line = Contents.Line.newBuilder();
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "sku" -> line.setSku(text(in));
+                case "quantity" -> line.setQuantity(in.getIntValue());
+                case "unit_price" -> line.setUnitPrice(in.getLongValue());
+                default -> in.skipChildren();
+            }
+        }
+        return line.build();
+    }
+
+    private static Contents.Address address(JsonParser in) {
+        Contents.Address.Builder address = Contents.Address.newBuilder();
+        while (nextField(in)) {
+            switch (in.currentName()) {
+                case "name" -> address.setName(text(in));
+                case "line1" -> address.setLine1(text(in));
+                case "line2" -> address.setLine2(text(in));
+                case "city" -> address.setCity(text(in));
+                case "region" -> address.setRegion(text(in));
+                case "postal_code" -> address.setPostalCode(text(in));
+                case "country" -> address.setCountry(text(in));
+                default -> in.skipChildren();
+            }
+        }
+        return address.build();
+    }
+
+    private static long finalMicros(JsonParser in) {
+        long micros = 0;
+        while (in.nextToken() == JsonToken.START_OBJECT) {
+            String outcome = "";
+            String at = "";
+            while (nextField(in)) {
+                switch (in.currentName()) {
+                    case "outcome" -> outcome = text(in);
+                    case "at" -> at = text(in);
+                    default -> in.skipChildren();
+                }
+            }
+            if (FINAL_OUTCOMES.contains(outcome)) {
+                micros = Math.max(micros, micros(in, at));
+            }
+        }
+        return micros;
+    }
+
+    /** Moves to the value of the object's next field that isn't null. */
+    private static boolean nextField(JsonParser in) {
+        while (in.nextName() != null) {
+            if (in.nextToken() != JsonToken.VALUE_NULL) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static String text(JsonParser in) {
+        if (!in.currentToken().isScalarValue()) {
+            throw new StreamReadException(in, "Expected text in " + in.currentName());
+        }
+        return in.getString();
+    }
+
+    private static long micros(JsonParser in, String time) {
+        try {
+            return Micros.of(Instant.parse(time));
+        } catch (DateTimeParseException e) {
+            throw new StreamReadException(in, "Not an RFC 3339 time: " + time, e);
+        }
+    }
+}
