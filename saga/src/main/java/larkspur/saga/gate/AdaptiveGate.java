@@ -1,0 +1,151 @@
+package larkspur.saga.gate;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A gate that learns everything from how its own calls end. A call needs an operation that is not {@linkplain Silence
+ * silent} (or else one of the {@link Probes}), a place in the {@link RetryShare} if it has failed before, and its {@link
+ * Turns turn} at the provider's {@link Rate}.
+ */
+public final class AdaptiveGate implements Gate {
+    static final int MAX_IN_FLIGHT = 30_000;
+
+    /** Leaves room for undos and captures when forward calls hang. */
+    private static final int MAX_IN_FLIGHT_UNLESS_URGENT = 27_000;
+
+    /** Calls are held at the first suspicion, which is cheap. Customers are told only once it has lasted. */
+    private static final long DOWN_AFTER_NANOS = 3_000_000_000L;
+
+    /** After a shorter silence the old rate is still the best guess, and a slow start would waste a flapping provider. */
+    private static final long RESTART_AFTER_NANOS = 10_000_000_000L;
+
+    private final LongSupplier clock;
+    private final Probes probes;
+    private final Rate rate = new Rate();
+    private final Turns turns = new Turns();
+    private final Map<String, Operation> operations = new LinkedHashMap<>();
+    private int inFlight;
+
+    public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random) {
+        // Counting from zero lets the parts compare times directly, wherever the clock starts.
+        long origin = nanoTime.getAsLong();
+        this.clock = () -> nanoTime.getAsLong() - origin;
+        this.probes = new Probes(random);
+    }
+
+    @Override
+    public Circuit circuit(String operation) {
+        return operations.computeIfAbsent(operation, _ -> new Operation());
+    }
+
+    @Override
+    public Status status() {
+        var down = operations.entrySet().stream()
+                .filter(entry -> entry.getValue().isDown())
+                .map(Map.Entry::getKey)
+                .toList();
+        return new Status(down, rate.limit(clock.getAsLong()), inFlight);
+    }
+
+    private final class Operation implements Circuit {
+        private final Silence silence = new Silence(probes::hurry);
+        private final RetryShare retries = new RetryShare();
+        private final Probes.Prober prober = probes.newProber();
+        private final Turns.Taker taker = turns.newTaker();
+
+        @Override
+        public @Nullable Permit tryAcquire(Lane lane) {
+            if (inFlight >= (lane == Lane.URGENT ? MAX_IN_FLIGHT : MAX_IN_FLIGHT_UNLESS_URGENT)) {
+                return null;
+            }
+            long now = clock.getAsLong();
+            boolean probe = silence.holds(lane, now);
+            if (!(probe ? prober.tryProbe(lane, now) : admits(lane, now))) {
+                return null;
+            }
+            inFlight++;
+            return new Call(lane, probe, silence.watch(lane, now), rate.spend(now));
+        }
+
+        private boolean admits(Lane lane, long now) {
+            return switch (lane) {
+                case URGENT -> rate.allowsUrgent(now);
+                case FIRST -> takesTurn(now);
+                case RETRY -> retries.allows(now) && takesTurn(now);
+            };
+        }
+
+        private boolean takesTurn(long now) {
+            return taker.tryTake(rate.allows(now), rate.burst(), now);
+        }
+
+        @Override
+        public boolean isDown() {
+            return silence.lengthNanos(clock.getAsLong()) >= DOWN_AFTER_NANOS;
+        }
+
+        private final class Call implements Permit {
+            private final Lane lane;
+            private final boolean probe;
+            private final Silence.Watch watch;
+            private final long slot;
+            private int requests = 1;
+            private boolean finished;
+
+            Call(Lane lane, boolean probe, Silence.Watch watch, long slot) {
+                this.lane = lane;
+                this.probe = probe;
+                this.watch = watch;
+                this.slot = slot;
+                if (lane == Lane.RETRY) {
+                    retries.spend();
+                }
+            }
+
+            @Override
+            public void countLookup() {
+                requests++;
+                rate.spendAgain(slot);
+            }
+
+            @Override
+            public void finish(Result result) {
+                if (finished) {
+                    throw new IllegalStateException("A permit was finished twice");
+                }
+                finished = true;
+                inFlight--;
+                retries.settle(lane, result);
+                long now = clock.getAsLong();
+                switch (result) {
+                    case ANSWERED -> heard(now);
+                    case THROTTLED -> {
+                        rate.throttled(slot, requests, now);
+                        // A provider that others have already filled is back. Otherwise a 429 says nothing of the
+                        // operation, which may be down behind the provider's limiter.
+                        if (probe) {
+                            heard(now);
+                        } else {
+                            watch.ignore();
+                        }
+                    }
+                    case UNUSED -> {
+                        rate.refund(slot, requests);
+                        watch.ignore();
+                    }
+                    case FAILED -> {} // It stays unanswered, which is all that Silence asks.
+                }
+            }
+
+            private void heard(long now) {
+                if (silence.answered(watch, probe, now) >= RESTART_AFTER_NANOS) {
+                    rate.restart(now);
+                }
+            }
+        }
+    }
+}

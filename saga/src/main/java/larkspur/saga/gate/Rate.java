@@ -1,0 +1,135 @@
+package larkspur.saga.gate;
+
+/**
+ * Paces one node's requests to its share of a capacity that nobody states.
+ *
+ * <p>While the provider pushes back, the rate is what it accepted in the last second, plus some headroom. Between them
+ * the nodes then offer the capacity plus that headroom, however many they are: enough to keep the provider full, and too
+ * little to overwhelm it. All lose the same fraction to 429s and slower nodes get more headroom, so shares even out.
+ * Once the 429s stop, the rate climbs back to a ceiling that no node reaches.
+ */
+final class Rate {
+    /** Even an open gate paces, so that the first 429 is back before much of a burst has left. */
+    private static final double CEILING = 100_000;
+
+    private static final double FLOOR = 0.2;
+    private static final double RESTART = 50;
+
+    /** The window is a whole second, as a provider that counts by the second refuses only at the end of each. */
+    private static final int SLOTS = 10;
+
+    private static final long SLOT_NANOS = 100_000_000;
+    private static final double CLIMB_PER_SLOT = 1.11;
+    private static final double CREEP_PER_SLOT = 1.01;
+
+    /** At a few calls a second, a second without a 429 is luck. It takes this many calls, or slots, to mean more. */
+    private static final int CALM_REQUESTS = 30;
+
+    private static final int CALM_SLOTS = 100;
+
+    /** A few of the callers' 5 ms rounds, so that a late one loses nothing. */
+    private static final double BURST_SECONDS = 0.02;
+
+    /** Requests that were not throttled, by the slot of their permit. */
+    private final int[] accepted = new int[SLOTS];
+
+    private long slot;
+    private long throttledSlot = -CALM_SLOTS;
+    private long requestsSinceThrottled;
+    private double perSecond = CEILING;
+    private double tokens = CEILING * BURST_SECONDS;
+    private long filledAt;
+
+    boolean allows(long now) {
+        advance(now);
+        return tokens >= 1;
+    }
+
+    /** Urgent calls may run into debt, which the others wait out. So they go first, in whatever order callers ask. */
+    boolean allowsUrgent(long now) {
+        advance(now);
+        return tokens >= 1 - burst();
+    }
+
+    long burst() {
+        return 2 + (long) (perSecond * BURST_SECONDS);
+    }
+
+    /** Counts a request, and returns the slot under which to report on it. */
+    long spend(long now) {
+        advance(now);
+        spendAgain(slot);
+        return slot;
+    }
+
+    void spendAgain(long permitSlot) {
+        tokens--;
+        requestsSinceThrottled++;
+        count(permitSlot, 1);
+    }
+
+    void refund(long permitSlot, int requests) {
+        tokens += requests;
+        count(permitSlot, -requests);
+    }
+
+    void throttled(long permitSlot, int requests, long now) {
+        advance(now);
+        count(permitSlot, -requests);
+        if (slot - throttledSlot > SLOTS) {
+            perSecond = Math.min(perSecond, share());
+        }
+        throttledSlot = slot;
+        requestsSinceThrottled = 0;
+    }
+
+    /** Starts low for an operation that returns with a backlog, but leaves room for those that kept working. */
+    void restart(long now) {
+        advance(now);
+        perSecond = Math.min(perSecond, Math.max(RESTART, 2 * acceptedPerSecond()));
+    }
+
+    /** Requests a second, or infinity while the gate is open. */
+    double limit(long now) {
+        advance(now);
+        return perSecond < CEILING ? perSecond : Double.POSITIVE_INFINITY;
+    }
+
+    private void advance(long now) {
+        while (now >= (slot + 1) * SLOT_NANOS) {
+            perSecond = Math.min(CEILING, nextRate());
+            accepted[(int) (++slot % SLOTS)] = 0;
+        }
+        tokens = Math.min((double) burst(), tokens + (now - filledAt) * 1e-9 * perSecond);
+        filledAt = now;
+    }
+
+    private double nextRate() {
+        long calmSlots = slot - throttledSlot;
+        if (calmSlots < SLOTS) {
+            return share();
+        }
+        boolean calm = requestsSinceThrottled >= CALM_REQUESTS || calmSlots >= CALM_SLOTS;
+        return perSecond * (calm ? CLIMB_PER_SLOT : CREEP_PER_SLOT);
+    }
+
+    /** The headroom is 21% at 10 requests a second, 11% at 1,000 and 3% at 30,000. */
+    private double share() {
+        double rate = Math.max(FLOOR, acceptedPerSecond());
+        return rate * (1 + Math.clamp(0.26 - 0.022 * Math.log(rate), 0.02, 0.21));
+    }
+
+    private double acceptedPerSecond() {
+        int sum = 0;
+        for (int count : accepted) {
+            sum += count;
+        }
+        return sum;
+    }
+
+    private void count(long permitSlot, int requests) {
+        if (slot - permitSlot < SLOTS) {
+            accepted[(int) (permitSlot % SLOTS)] += requests;
+        }
+    }
+}

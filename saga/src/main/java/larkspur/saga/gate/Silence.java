@@ -1,0 +1,121 @@
+package larkspur.saga.gate;
+
+import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
+import larkspur.saga.gate.Gate.Lane;
+
+/**
+ * Notices that an operation has stopped answering: a run of calls is overdue, and no later call has been answered.
+ *
+ * <p>Calls are judged in the order in which they were permitted, and a refusal counts as no answer. So one rule finds
+ * refusing and hanging alike, quick refusals of some orders can't outrun the slower answers to the others, and whatever
+ * becomes of old calls means nothing once a newer one is answered.
+ */
+final class Silence {
+    /** Where half of all orders fail, one call in 65,536 starts such a run, and the next probes end it. */
+    private static final int RUN = 16;
+
+    private static final double MIN_PATIENCE_NANOS = 50e6;
+    private static final double MAX_PATIENCE_NANOS = 10e9;
+    private static final double PATIENCE_STEP = 0.005;
+    private static final long NOT_SILENT = -1;
+
+    /** One call. Once it is judged, it knows its place among all calls and among first attempts. */
+    static final class Watch {
+        private final long permittedAt;
+        private final boolean firstAttempt;
+        private boolean ignored;
+        private long call = -1;
+        private long first;
+
+        private Watch(long permittedAt, boolean firstAttempt) {
+            this.permittedAt = permittedAt;
+            this.firstAttempt = firstAttempt;
+        }
+
+        /** The call never reached the operation. */
+        void ignore() {
+            ignored = true;
+        }
+    }
+
+    private final LongConsumer onChange;
+
+    /** The calls permitted within the patience, so at most the rate's ceiling times that. */
+    private final ArrayDeque<Watch> young = new ArrayDeque<>();
+
+    /** When a call is overdue. It follows the lower quartile of the latency: of a run, some should be that quick. */
+    private double patienceNanos = 500e6;
+
+    private long judgedCalls;
+    private long judgedFirsts;
+    private long answeredCall;
+    private long answeredFirst;
+    private long silentSince = NOT_SILENT;
+
+    /** @param onChange is told the time whenever a silence begins or ends */
+    Silence(LongConsumer onChange) {
+        this.onChange = onChange;
+    }
+
+    Watch watch(Lane lane, long now) {
+        var watch = new Watch(now, lane != Lane.RETRY);
+        young.addLast(watch);
+        return watch;
+    }
+
+    /** Retries may be failing by themselves, so their silence holds back only other retries. */
+    boolean holds(Lane lane, long now) {
+        judgeOverdue(now);
+        return lane == Lane.RETRY ? judgedCalls - answeredCall >= RUN : silentSince != NOT_SILENT;
+    }
+
+    /** For how long first attempts have been held, or zero. */
+    long lengthNanos(long now) {
+        return holds(Lane.FIRST, now) ? now - silentSince : 0;
+    }
+
+    /** Returns the length of the silence that this answer ends, or zero. */
+    long answered(Watch watch, boolean probe, long now) {
+        while (watch.call < 0) {
+            judgeOldest();
+        }
+        answeredCall = Math.max(answeredCall, watch.call);
+        answeredFirst = Math.max(answeredFirst, watch.first);
+
+        long latency = now - watch.permittedAt;
+        patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
+        long ended = 0;
+        if (silentSince != NOT_SILENT && judgedFirsts - answeredFirst < RUN) {
+            ended = now - silentSince;
+            silentSince = NOT_SILENT;
+            onChange.accept(now);
+            if (!probe) {
+                // A false alarm: the provider has become slow, and small steps would take too long to learn it.
+                patienceNanos = Math.max(patienceNanos, 2.0 * latency);
+            }
+        }
+        patienceNanos = Math.clamp(patienceNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
+        return ended;
+    }
+
+    private void judgeOverdue(long now) {
+        while (!young.isEmpty() && now - young.getFirst().permittedAt > patienceNanos) {
+            judgeOldest();
+        }
+        if (silentSince == NOT_SILENT && judgedFirsts - answeredFirst >= RUN) {
+            silentSince = now;
+            onChange.accept(now);
+        }
+    }
+
+    private void judgeOldest() {
+        Watch watch = young.removeFirst();
+        if (!watch.ignored) {
+            judgedCalls++;
+            judgedFirsts += watch.firstAttempt ? 1 : 0;
+        }
+        watch.call = judgedCalls;
+        watch.first = judgedFirsts;
+    }
+}
