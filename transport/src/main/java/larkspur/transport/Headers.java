@@ -1,11 +1,16 @@
 package larkspur.transport;
 
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Header fields in order. Names are in lower case, as HTTP/2 has them; a value has one character for each byte. */
 public final class Headers {
     public static final Headers NONE = new Headers(new String[0]);
+    private static final int STRING_OVERHEAD_BYTES = 48;
 
     private final String[] namesAndValues;
 
@@ -19,6 +24,36 @@ public final class Headers {
             throw new IllegalArgumentException("the last header has no value");
         }
         return new Headers(namesAndValues);
+    }
+
+    /** Copies decoded fields, less HTTP/2's pseudo-headers. */
+    static Headers copyOf(Iterator<Map.Entry<CharSequence, CharSequence>> fields, int count) {
+        String[] copy = new String[2 * count];
+        int end = 0;
+        while (fields.hasNext()) {
+            Map.Entry<CharSequence, CharSequence> field = fields.next();
+            String name = field.getKey().toString();
+            if (!name.startsWith(":")) {
+                copy[end++] = name.toLowerCase(Locale.ROOT);
+                copy[end++] = field.getValue().toString().trim();
+            }
+        }
+        return new Headers(Arrays.copyOf(copy, end));
+    }
+
+    void forEach(BiConsumer<String, String> action) {
+        for (int i = 0; i < size(); i++) {
+            action.accept(name(i), value(i));
+        }
+    }
+
+    /** About how much of the heap the fields take. */
+    int weightBytes() {
+        int weight = 0;
+        for (String text : namesAndValues) {
+            weight += STRING_OVERHEAD_BYTES + text.length();
+        }
+        return weight;
     }
 
     public Headers with(String name, String value) {

@@ -10,6 +10,8 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -25,13 +27,16 @@ import org.slf4j.LoggerFactory;
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
     private static final Duration LAG_PROBE_PERIOD = Duration.ofMillis(20);
+    private static final Duration TASK_SLICE = Duration.ofMillis(1);
     private static final int LAG_SMOOTHING = 8;
     private static final int EXIT_INTERNAL_ERROR = 70;
 
     private final EventLoopGroup group;
     private final EventLoop thread;
     private final Ticker ticker;
-    private final Flusher flusher;
+    private final Duration flushGap;
+    private final Queue<Runnable> ownTasks = new ArrayDeque<>();
+    private boolean draining;
     private long lagNanos;
 
     /** Starts the thread, which keeps the process alive until the loop is closed. */
@@ -39,12 +44,12 @@ public final class NettyLoop implements Loop, AutoCloseable {
         this(threadName, Duration.ZERO);
     }
 
-    /** @param flushGap the least time between two flushes of HTTP writes, to share packets as a proxy would */
+    /** Holds a connection's writes until the gap has passed since its last flush, to share packets as a proxy would. */
     public NettyLoop(String threadName, Duration flushGap) {
         group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), NioIoHandler.newFactory());
         thread = group.next();
         ticker = new Ticker(this);
-        flusher = new Flusher(this, ticker, flushGap);
+        this.flushGap = flushGap;
         execute(this::probeLag);
     }
 
@@ -66,7 +71,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public void execute(Runnable task) {
         try {
-            thread.execute(() -> guard(task));
+            if (thread.inEventLoop()) {
+                enqueue(task);
+            } else {
+                thread.execute(() -> enqueue(task));
+            }
         } catch (RejectedExecutionException closed) {
             LOG.debug("Dropped a task: the loop is closed");
         }
@@ -98,8 +107,8 @@ public final class NettyLoop implements Loop, AutoCloseable {
         return thread;
     }
 
-    Flusher flusher() {
-        return flusher;
+    Duration flushGap() {
+        return flushGap;
     }
 
     /** Runs the application's code, whose exceptions Netty would log and swallow. */
@@ -111,12 +120,33 @@ public final class NettyLoop implements Loop, AutoCloseable {
         }
     }
 
-    static void halt(Throwable bug) {
+    private static void halt(Throwable bug) {
         try {
             LOG.error("Halting on an internal error", bug);
         } finally {
             Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
         }
+    }
+
+    private void enqueue(Runnable task) {
+        ownTasks.add(task);
+        if (!draining) {
+            draining = true;
+            thread.execute(this::drain);
+        }
+    }
+
+    /** Netty lets a chain of tasks keep sockets and timers waiting for a second. Here they get a turn after each slice. */
+    private void drain() {
+        long end = nanoTime() + TASK_SLICE.toNanos();
+        while (!ownTasks.isEmpty()) {
+            guard(ownTasks.remove());
+            if (nanoTime() - end > 0) {
+                schedule(Duration.ZERO, this::drain);
+                return;
+            }
+        }
+        draining = false;
     }
 
     private void probeLag() {

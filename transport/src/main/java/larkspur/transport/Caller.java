@@ -1,0 +1,112 @@
+package larkspur.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One connection to a server, whatever its protocol: tells which it is by the first bytes, and limits its time and memory. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Caller extends ByteToMessageDecoder {
+    static final int REQUEST_SECONDS = 20;
+    static final int STALLED_SECONDS = 60;
+    static final int IDLE_SECONDS = 300;
+
+    /** "PRI ", with which HTTP/2 begins. */
+    private static final int HTTP2_PREFACE = 0x50524920;
+
+    /** The part of a connection that depends on its protocol. */
+    interface Protocol {
+        /** Refuses the requests that began before that second and are still incomplete. */
+        void refuseRequestsOlderThan(long second);
+
+        boolean isIdle();
+    }
+
+    final HttpServer server;
+    final Channel channel;
+    final Outflow outflow;
+
+    private @Nullable Protocol protocol;
+    private long heldBytes;
+    private long heldUnsentBytes;
+    private long activeSecond;
+    private long progressSecond;
+    private long sentBytesAtProgress;
+
+    Caller(HttpServer server, Channel channel) {
+        this.server = server;
+        this.channel = channel;
+        this.outflow = new Outflow(server.loop, channel, this::holdUnsent);
+        this.activeSecond = server.seconds();
+        this.progressSecond = server.seconds();
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext ctx, ByteBuf in, List<Object> out) {
+        if (in.readableBytes() < Integer.BYTES) {
+            return;
+        }
+        if (in.getInt(in.readerIndex()) == HTTP2_PREFACE) {
+            Http2ServerConnection http2 = new Http2ServerConnection(this, null);
+            ctx.pipeline().addLast(http2);
+            protocol = http2;
+        } else {
+            protocol = Http1ServerConnection.install(this);
+        }
+        ctx.pipeline().remove(this);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+        Sockets.closeOnError(ctx, cause);
+    }
+
+    void switchTo(Protocol next) {
+        protocol = next;
+    }
+
+    void noteActivity() {
+        activeSecond = server.seconds();
+    }
+
+    long heldBytes() {
+        return heldBytes;
+    }
+
+    /** Counts memory that is tied up for this caller, or with a negative number freed. It may close the connection. */
+    void hold(long bytes) {
+        if (channel.isOpen()) {
+            heldBytes += bytes;
+            server.hold(bytes);
+        }
+    }
+
+    void enforceTimeLimits() {
+        long now = server.seconds();
+        holdUnsent();
+        if (heldBytes == 0 || outflow.sentBytes() != sentBytesAtProgress) {
+            progressSecond = now;
+            sentBytesAtProgress = outflow.sentBytes();
+        }
+        if (protocol != null) {
+            protocol.refuseRequestsOlderThan(now - REQUEST_SECONDS);
+            if (!protocol.isIdle()) {
+                noteActivity();
+            }
+        }
+        if (now - progressSecond > STALLED_SECONDS) {
+            outflow.abort();
+        } else if (now - activeSecond > (protocol == null ? REQUEST_SECONDS : IDLE_SECONDS)) {
+            channel.close();
+        }
+    }
+
+    private void holdUnsent() {
+        long change = outflow.unsentBytes() - heldUnsentBytes;
+        heldUnsentBytes += change;
+        hold(change);
+    }
+}

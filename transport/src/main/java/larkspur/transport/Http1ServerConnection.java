@@ -1,0 +1,323 @@
+package larkspur.transport;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.DATE;
+import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.codec.http2.Http2ServerUpgradeCodec;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** A server's side of HTTP/1.1. Pipelined requests are handled one at a time, so their effects and answers keep their order. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject> implements Caller.Protocol {
+    private static final int MAX_PIPELINED = 16;
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final Pattern SCHEME_AND_HOST = Pattern.compile("^https?://[^/?]*");
+
+    private final Caller caller;
+    /** In order of arrival. The first is being answered; only the last can be incomplete. */
+    private final Queue<Turn> turns = new ArrayDeque<>();
+
+    private @Nullable Turn reading;
+    private @Nullable Runnable whenWritable;
+    private long firstByteSecond = NEVER;
+    private long lastAnswerSecond = NEVER;
+    private boolean discarding;
+    private boolean advancing;
+
+    private Http1ServerConnection(Caller caller) {
+        this.caller = caller;
+    }
+
+    static Http1ServerConnection install(Caller caller) {
+        Http1ServerConnection connection = new Http1ServerConnection(caller);
+        caller.channel.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
+        return connection;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext ctx, HttpObject part) {
+        if (discarding) {
+            return;
+        }
+        if (part instanceof io.netty.handler.codec.http.HttpRequest head) {
+            begin(head);
+        }
+        if (part.decoderResult().isFailure()) {
+            stopReading(
+                    switch (part.decoderResult().cause()) {
+                        case TooLongHttpLineException _ -> Unreadable.LINE_TOO_LONG;
+                        case TooLongHttpHeaderException _ -> Unreadable.HEAD_TOO_LARGE;
+                        case Throwable _ -> Unreadable.MALFORMED;
+                    });
+        } else if (part instanceof HttpMessage head
+                && HttpUtil.getContentLength(head, 0L) > caller.server.maxBodyBytes) {
+            stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
+        } else if (part instanceof HttpContent content && reading != null) {
+            read(reading, content);
+        }
+        advance();
+        if (reading != null) {
+            reading.holdMemory();
+        }
+    }
+
+    private void begin(io.netty.handler.codec.http.HttpRequest head) {
+        String target = head.uri().startsWith("/")
+                ? head.uri()
+                : SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("");
+        Headers headers = Headers.copyOf(
+                head.headers().iteratorCharSequence(), head.headers().size());
+        Turn turn = new Turn(head.method().name(), target, headers);
+        turn.keepAlive = HttpUtil.isKeepAlive(head);
+        turn.chunksAllowed = head.protocolVersion().equals(HTTP_1_1);
+        turn.awaitsContinue = HttpUtil.is100ContinueExpected(head);
+        if (head.headers().containsValue(UPGRADE, "h2c", true)) {
+            turn.upgrade = new DefaultFullHttpRequest(HTTP_1_1, head.method(), target);
+            turn.upgrade.headers().add(head.headers());
+        }
+        turns.add(turn);
+        reading = turn;
+    }
+
+    private void read(Turn turn, HttpContent content) {
+        if (!turn.append(content.content())) {
+            stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
+        } else if (content instanceof LastHttpContent) {
+            turn.holdMemory();
+            reading = null;
+            firstByteSecond = NEVER;
+            discarding = !turn.keepAlive;
+        }
+    }
+
+    /** Where the next request starts is now unknown, so this one is the last. */
+    private void stopReading(Unreadable why) {
+        Turn turn = reading;
+        if (turn == null) {
+            turn = new Turn("GET", "", Headers.NONE);
+            turns.add(turn);
+        }
+        turn.refusal = why;
+        turn.keepAlive = false;
+        reading = null;
+        firstByteSecond = NEVER;
+        discarding = true;
+    }
+
+    /** Starts turns until one has to wait. An answer given at once comes back here, and must not recurse. */
+    private void advance() {
+        if (advancing) {
+            return;
+        }
+        advancing = true;
+        Turn turn;
+        while ((turn = turns.peek()) != null && !turn.started && caller.channel.isWritable()) {
+            if (turn.equals(reading)) {
+                turn.sendContinue();
+                break;
+            }
+            turn.start();
+        }
+        advancing = false;
+        caller.channel.config().setAutoRead(discarding || turns.size() < MAX_PIPELINED);
+    }
+
+    private boolean upgrade(Turn turn, FullHttpRequest offer) {
+        ChannelHandlerContext ctx = caller.channel.pipeline().context(this);
+        Http2ServerConnection http2 = new Http2ServerConnection(caller, turn.toRequest());
+        Http2ServerUpgradeCodec codec = new Http2ServerUpgradeCodec(http2);
+        FullHttpResponse switching = new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.SWITCHING_PROTOCOLS);
+        switching.headers().add(CONNECTION, UPGRADE).add(UPGRADE, "h2c");
+        if (!codec.prepareUpgradeResponse(ctx, offer, switching.headers())) {
+            return false;
+        }
+        ctx.write(switching);
+        turns.remove().abandon();
+        ctx.pipeline().remove(HttpResponseEncoder.class);
+        codec.upgradeTo(ctx, offer);
+        caller.switchTo(http2);
+        ctx.pipeline().remove(this).remove(Decoder.class);
+        return true;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) {
+        if (ctx.channel().isWritable()) {
+            Runnable task = whenWritable;
+            whenWritable = null;
+            if (task != null) {
+                task.run();
+            }
+            caller.server.loop.execute(this::advance);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext ctx) {
+        turns.forEach(Turn::abandon);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+        Sockets.closeOnError(ctx, cause);
+    }
+
+    @Override
+    public void refuseRequestsOlderThan(long second) {
+        if (lastAnswerSecond < second) {
+            caller.outflow.abort();
+        } else if (firstByteSecond < second
+                && (turns.isEmpty() || turns.element().equals(reading))) {
+            stopReading(Unreadable.TOO_SLOW);
+            advance();
+        }
+    }
+
+    @Override
+    public boolean isIdle() {
+        return turns.isEmpty();
+    }
+
+    /** Notes when a request begins, which the decoder only tells once its head is complete. */
+    private final class Decoder extends HttpRequestDecoder {
+        Decoder() {
+            super(new HttpDecoderConfig()
+                    .setMaxInitialLineLength(Http2Endpoint.MAX_HEAD_BYTES)
+                    .setMaxHeaderSize(Http2Endpoint.MAX_HEAD_BYTES));
+        }
+
+        @Override
+        protected void decode(ChannelHandlerContext ctx, ByteBuf in, List<Object> out) throws Exception {
+            if (discarding) {
+                in.skipBytes(in.readableBytes());
+                return;
+            }
+            if (firstByteSecond == NEVER && in.isReadable() && in.getByte(in.readerIndex()) > ' ') {
+                firstByteSecond = caller.server.seconds();
+            }
+            super.decode(ctx, in, out);
+        }
+    }
+
+    private final class Turn extends ServerExchange {
+        boolean keepAlive;
+        boolean chunksAllowed;
+        boolean awaitsContinue;
+        boolean started;
+
+        @Nullable
+        FullHttpRequest upgrade;
+
+        @Nullable
+        Unreadable refusal;
+
+        Turn(String method, String target, Headers headers) {
+            super(caller, method, target, headers);
+        }
+
+        void sendContinue() {
+            if (awaitsContinue) {
+                awaitsContinue = false;
+                caller.channel.write(new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.CONTINUE));
+            }
+        }
+
+        void start() {
+            started = true;
+            if (refusal != null) {
+                refuse(refusal);
+            } else if (upgrade == null || turns.size() > 1 || !upgrade(this, upgrade)) {
+                dispatch();
+            }
+        }
+
+        @Override
+        void writeWhole(int status, Headers headers, int length, byte[] body) {
+            FullHttpResponse response = new DefaultFullHttpResponse(
+                    HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
+            if (length >= 0) {
+                response.headers().setInt(CONTENT_LENGTH, length);
+            }
+            write(response, headers);
+            finish();
+        }
+
+        @Override
+        void writeStreamHead(int status, Headers headers) {
+            HttpMessage head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status));
+            HttpUtil.setTransferEncodingChunked(head, chunksAllowed);
+            keepAlive &= chunksAllowed;
+            write(head, headers);
+        }
+
+        @Override
+        void writeBatch(ByteBuf bytes, boolean last, Runnable more) {
+            caller.channel.write(last ? new DefaultLastHttpContent(bytes) : new DefaultHttpContent(bytes));
+            if (last) {
+                finish();
+            } else if (caller.channel.isWritable()) {
+                more.run();
+            } else {
+                whenWritable = more;
+            }
+        }
+
+        private void write(HttpMessage head, Headers headers) {
+            headers.forEach(head.headers()::add);
+            head.headers().add(DATE, caller.server.date());
+            if (!keepAlive || !chunksAllowed) {
+                head.headers().add(CONNECTION, keepAlive ? "keep-alive" : "close");
+            }
+            caller.channel.write(head);
+        }
+
+        private void finish() {
+            if (keepAlive) {
+                turns.remove();
+                if (firstByteSecond != NEVER) {
+                    firstByteSecond = caller.server.seconds();
+                }
+                if (!advancing && !turns.isEmpty()) {
+                    caller.server.loop.execute(Http1ServerConnection.this::advance);
+                }
+                return;
+            }
+            // Closing with input unread would reset the connection, and could take the answer with it.
+            discarding = true;
+            caller.outflow.whenSent().addListener(_ -> {
+                ((SocketChannel) caller.channel).shutdownOutput();
+                lastAnswerSecond = caller.server.seconds();
+            });
+        }
+    }
+}

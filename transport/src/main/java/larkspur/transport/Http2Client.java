@@ -1,0 +1,172 @@
+package larkspur.transport;
+
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client of one server over cleartext HTTP/2. It connects when there is something to send.
+ *
+ * <p>A request waits in a queue until the flush that sends it. Whatever fails there has not been written, which is what makes
+ * {@link HttpClient.NotSent} certain, and the last look at its deadline comes just before the system call.
+ */
+public final class Http2Client implements HttpClient, AutoCloseable {
+    private static final int MAX_WAITING = 200_000;
+    private static final Duration RECONNECT_GAP = Duration.ofMillis(50);
+    private static final NotSent TIMED_OUT = new NotSent("timed out before it could be sent");
+    private static final NotSent CLOSED = new NotSent("the client is closed");
+
+    final NettyLoop loop;
+    final String authority;
+    final String basePath;
+    final Duration second;
+    final int lastStreamId;
+
+    private final InetSocketAddress address;
+    private final Deadlines deadlines;
+    private final SequencedSet<Call> waiting = new LinkedHashSet<>();
+    /** The current one, and those that only finish their calls. */
+    private final Set<Http2ClientConnection> connections = new HashSet<>();
+
+    private @Nullable Http2ClientConnection current;
+    private boolean connecting;
+    private long nextConnectNanos;
+    private boolean closed;
+
+    /** May be made on any thread. A path in the URL goes before each request's. */
+    public Http2Client(NettyLoop loop, URI baseUrl) {
+        this(loop, baseUrl, Duration.ofSeconds(1), Integer.MAX_VALUE - 2);
+    }
+
+    /** Tests shorten the second in which silence is counted, and run out of stream ids sooner. */
+    Http2Client(NettyLoop loop, URI baseUrl, Duration second, int lastStreamId) {
+        if (!"http".equalsIgnoreCase(baseUrl.getScheme()) || baseUrl.getHost() == null) {
+            throw new IllegalArgumentException("Expected a URL like http://host:port, not " + baseUrl);
+        }
+        this.loop = loop;
+        this.address =
+                InetSocketAddress.createUnresolved(baseUrl.getHost(), baseUrl.getPort() < 0 ? 80 : baseUrl.getPort());
+        this.authority = Sockets.name(address);
+        this.basePath = baseUrl.getRawPath().replaceFirst("/+$", "");
+        this.second = second;
+        this.lastStreamId = lastStreamId;
+        this.deadlines = new Deadlines(loop, this::expire);
+        this.nextConnectNanos = loop.nanoTime();
+    }
+
+    @Override
+    public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        if (closed || waiting.size() >= MAX_WAITING) {
+            NotSent refusal = closed ? CLOSED : new NotSent(MAX_WAITING + " requests are waiting to be sent");
+            loop.execute(() -> callback.accept(refusal));
+            return;
+        }
+        Call call = new Call(request, loop.nanoTime(), timeout.toNanos(), callback);
+        waiting.add(call);
+        deadlines.add(call);
+        wake();
+    }
+
+    /** Fails every open call. Call it from any thread, before closing the loop. */
+    @Override
+    public void close() {
+        loop.call(() -> {
+            closed = true;
+            List.copyOf(connections).forEach(connection -> connection.abort("the client was closed"));
+            failWaiting(CLOSED);
+            return this;
+        });
+    }
+
+    /** Called when there may be something to send, or room for it. */
+    void wake() {
+        if (waiting.isEmpty() || closed) {
+            return;
+        }
+        if (current != null) {
+            current.requestFlush();
+        } else if (!connecting) {
+            connecting = true;
+            loop.schedule(
+                    Duration.ofNanos(nextConnectNanos - loop.nanoTime()),
+                    () -> Sockets.connect(loop, address, this::connected, this::failedToConnect));
+        }
+    }
+
+    /** Called just before a connection flushes. */
+    void fill(Http2ClientConnection connection) {
+        while (connection.equals(current) && !waiting.isEmpty() && connection.hasRoom()) {
+            Call call = waiting.removeFirst();
+            if (call.deadlineNanos - loop.nanoTime() > 0) {
+                connection.start(call);
+            } else {
+                deadlines.remove(call);
+                loop.execute(() -> finish(call, TIMED_OUT));
+            }
+        }
+    }
+
+    /** The connection takes no more calls. */
+    void retire(Http2ClientConnection connection) {
+        if (connection.equals(current)) {
+            current = null;
+            wake();
+        }
+    }
+
+    void lost(Http2ClientConnection connection, boolean everReady, String cause) {
+        connections.remove(connection);
+        if (!everReady) {
+            failWaiting(new NotSent("no HTTP/2 from " + authority + ": " + cause));
+        }
+        retire(connection);
+    }
+
+    void finish(Call call, Result result) {
+        deadlines.remove(call);
+        NettyLoop.guard(() -> call.callback.accept(result));
+    }
+
+    private void connected(Channel channel) {
+        endAttempt();
+        current = new Http2ClientConnection(this, channel);
+        connections.add(current);
+        current.open();
+        if (closed) {
+            close();
+        }
+    }
+
+    private void failedToConnect(String cause) {
+        endAttempt();
+        failWaiting(new NotSent("can't connect to " + authority + ": " + cause));
+    }
+
+    private void endAttempt() {
+        connecting = false;
+        nextConnectNanos = loop.nanoTime() + RECONNECT_GAP.toNanos();
+    }
+
+    private void failWaiting(NotSent failure) {
+        List<Call> calls = List.copyOf(waiting);
+        waiting.clear();
+        calls.forEach(call -> finish(call, failure));
+    }
+
+    private void expire(Call call) {
+        if (call.connection == null) {
+            waiting.remove(call);
+            finish(call, TIMED_OUT);
+        } else {
+            call.connection.timeOut(call);
+        }
+    }
+}

@@ -1,0 +1,244 @@
+package larkspur.transport;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import larkspur.transport.HttpClient.InDoubt;
+import larkspur.transport.HttpClient.NotSent;
+import larkspur.transport.HttpClient.Result;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of a client. A call that has started here is in doubt until the server answers or disowns it. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Http2ClientConnection extends Http2Endpoint {
+    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+    private static final int PING_AFTER_SECONDS = 2;
+    private static final int DEAD_AFTER_SECONDS = 6;
+    private static final InDoubt TIMED_OUT = new InDoubt("timed out");
+
+    private final Http2Client client;
+    private final Channel channel;
+    private final Outflow outflow;
+    private final Http2Connection.PropertyKey callKey = connection().newKey();
+    private boolean ready;
+    private boolean retired;
+    private int lastStreamOfServer = Integer.MAX_VALUE;
+    private int silentSeconds;
+    private String closeCause = "the connection closed";
+
+    Http2ClientConnection(Http2Client client, Channel channel) {
+        super(false);
+        this.client = client;
+        this.channel = channel;
+        this.outflow = new Outflow(client.loop, channel, () -> client.fill(this));
+        Events events = new Events();
+        decoder().frameListener(events);
+        connection().addListener(events);
+    }
+
+    void open() {
+        channel.pipeline().addLast(this);
+        watch();
+    }
+
+    void requestFlush() {
+        if (hasRoom()) {
+            outflow.requestFlush();
+        }
+    }
+
+    /** Nothing starts before the server's settings, which show that it speaks HTTP/2 and how many streams it takes. */
+    boolean hasRoom() {
+        return ready && channel.isWritable() && connection().local().canOpenStream();
+    }
+
+    void start(Call call) {
+        HttpRequest request = call.request;
+        Http2Headers head = new DefaultHttp2Headers(false)
+                .method(request.method())
+                .scheme("http")
+                .authority(client.authority)
+                .path(client.basePath.concat(request.target()));
+        request.headers().forEach(head::add);
+        boolean hasBody = request.body().length > 0;
+        if (hasBody) {
+            head.addInt(CONTENT_LENGTH, request.body().length);
+        }
+        call.connection = this;
+        call.streamId = connection().local().incrementAndGetNextStreamId();
+        writeHead(call.streamId, head, !hasBody);
+        Http2Stream stream = connection().stream(call.streamId);
+        if (stream == null) {
+            client.finish(call, new InDoubt("its head could not be written"));
+            return;
+        }
+        stream.setProperty(callKey, call);
+        call.writtenUpTo = outflow.writtenBytes();
+        if (hasBody) {
+            writeBody(call.streamId, request.body()).addListener(_ -> call.writtenUpTo = outflow.writtenBytes());
+        }
+        if (call.streamId >= client.lastStreamId) {
+            retire();
+        }
+    }
+
+    void timeOut(Call call) {
+        // Bytes can't be taken out of the middle of a connection, and these must not leave now.
+        if (call.writtenUpTo > outflow.sentBytes()) {
+            abort("the server is not reading");
+        }
+        end(connection().stream(call.streamId), TIMED_OUT);
+    }
+
+    void abort(String cause) {
+        closeCause = cause;
+        outflow.abort();
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext ctx, Object bytes) throws Exception {
+        silentSeconds = 0;
+        super.channelRead(ctx, bytes);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) throws Exception {
+        super.channelWritabilityChanged(ctx);
+        client.wake();
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext ctx) throws Exception {
+        super.channelInactive(ctx);
+        client.lost(this, ready, closeCause);
+    }
+
+    private void retire() {
+        retired = true;
+        client.retire(this);
+    }
+
+    private void watch() {
+        if (!channel.isOpen()) {
+            return;
+        }
+        silentSeconds++;
+        if (silentSeconds > DEAD_AFTER_SECONDS) {
+            abort("the server has gone silent");
+        } else if (retired && connection().numActiveStreams() == 0) {
+            channel.close();
+        } else if (silentSeconds == PING_AFTER_SECONDS) {
+            encoder().writePing(context(), false, 0, context().newPromise());
+        }
+        client.loop.schedule(client.second, this::watch);
+    }
+
+    /** Gives up on a stream that is still open. */
+    private void end(Http2Stream stream, Result result) {
+        Call call = stream.removeProperty(callKey);
+        reset(stream.id());
+        finish(call, result);
+    }
+
+    private void finish(@Nullable Call call, Result result) {
+        if (call != null) {
+            client.finish(call, result);
+        }
+    }
+
+    private final class Events extends Http2EventAdapter {
+        @Override
+        public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
+            ready = true;
+            client.wake();
+        }
+
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext ctx,
+                int streamId,
+                Http2Headers head,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean last) {
+            Http2Stream stream = connection().stream(streamId);
+            Call call = stream.getProperty(callKey);
+            if (call != null && call.status < 200) {
+                call.status = head.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
+                call.headers = Headers.copyOf(head.iterator(), head.size());
+            }
+            if (call != null && last) {
+                answered(stream, call);
+            }
+        }
+
+        @Override
+        public int onDataRead(ChannelHandlerContext ctx, int streamId, ByteBuf data, int padding, boolean last) {
+            Http2Stream stream = connection().stream(streamId);
+            Call call = stream.getProperty(callKey);
+            if (call != null) {
+                call.body.append(data);
+                if (call.body.size() > MAX_RESPONSE_BYTES) {
+                    end(stream, new InDoubt("the answer is larger than " + MAX_RESPONSE_BYTES + " bytes"));
+                } else if (last) {
+                    answered(stream, call);
+                }
+            }
+            return data.readableBytes() + padding;
+        }
+
+        private void answered(Http2Stream stream, Call call) {
+            Result result = call.status < 200
+                    ? new InDoubt("the answer has no status")
+                    : new HttpResponse(call.status, call.headers, call.body.toBytes());
+            if (stream.state().localSideOpen()) {
+                end(stream, result);
+            } else {
+                finish(stream.removeProperty(callKey), result);
+            }
+        }
+
+        @Override
+        public void onRstStreamRead(ChannelHandlerContext ctx, int streamId, long code) {
+            closed(
+                    connection().stream(streamId),
+                    code == Http2Error.REFUSED_STREAM.code(),
+                    "the server reset the stream");
+        }
+
+        @Override
+        public void onGoAwayRead(ChannelHandlerContext ctx, int lastStreamId, long code, ByteBuf debugData) {
+            lastStreamOfServer = Math.min(lastStreamOfServer, lastStreamId);
+            retire();
+        }
+
+        @Override
+        public void onStreamClosed(Http2Stream stream) {
+            closed(stream, stream.id() > lastStreamOfServer, channel.isOpen() ? "the stream was closed" : closeCause);
+            client.wake();
+        }
+
+        /** RFC 9113, section 8.7: a stream that is refused, or lies past a GOAWAY, was not processed. */
+        private void closed(Http2Stream stream, boolean disowned, String cause) {
+            Call call = stream.removeProperty(callKey);
+            if (call != null) {
+                finish(
+                        call,
+                        disowned && call.status == 0
+                                ? new NotSent("the server refused the stream")
+                                : new InDoubt(cause));
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package larkspur.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http2.DefaultHttp2Connection;
+import io.netty.handler.codec.http2.DefaultHttp2ConnectionDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2ConnectionEncoder;
+import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
+import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What both ends of an HTTP/2 connection share. The codec is put together by hand because Netty's builder adds guards that
+ * close a connection after 200 resets, and here every timeout is a reset.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+abstract class Http2Endpoint extends Http2ConnectionHandler {
+    static final int MAX_HEAD_BYTES = 16 << 10;
+    static final int MAX_STREAMS = 100_000;
+
+    // Bytes are consumed as they arrive, so a window bounds no memory. A wide one saves updates and stalls.
+    private static final int STREAM_WINDOW_BYTES = 1 << 20;
+    private static final int CONNECTION_WINDOW_BYTES = 64 << 20;
+
+    /** Their values seldom repeat, so indexing them would only evict those that do. */
+    private static final List<String> NEVER_INDEXED = List.of(":path", "content-length", "idempotency-key", "location");
+
+    private @Nullable ChannelHandlerContext context;
+
+    Http2Endpoint(boolean server) {
+        this(newEncoder(server), server ? new Http2Settings() : new Http2Settings().pushEnabled(false));
+    }
+
+    private Http2Endpoint(Http2ConnectionEncoder encoder, Http2Settings settings) {
+        super(
+                new DefaultHttp2ConnectionDecoder(
+                        encoder.connection(),
+                        encoder,
+                        new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, MAX_HEAD_BYTES))),
+                encoder,
+                settings.maxConcurrentStreams(MAX_STREAMS)
+                        .initialWindowSize(STREAM_WINDOW_BYTES)
+                        .maxHeaderListSize(MAX_HEAD_BYTES));
+        gracefulShutdownTimeoutMillis(0);
+    }
+
+    private static Http2ConnectionEncoder newEncoder(boolean server) {
+        Http2Connection connection = new DefaultHttp2Connection(server);
+        connection.remote().maxActiveStreams(MAX_STREAMS);
+        connection
+                .remote()
+                .flowController(
+                        new DefaultHttp2RemoteFlowController(connection, new UniformStreamByteDistributor(connection)));
+        return new DefaultHttp2ConnectionEncoder(connection, new DefaultHttp2FrameWriter(Http2Endpoint::neverIndexed));
+    }
+
+    private static boolean neverIndexed(CharSequence name, CharSequence value) {
+        return NEVER_INDEXED.contains(name.toString());
+    }
+
+    /** The channel is connected by now, so this sends the preface. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext ctx) throws Exception {
+        context = ctx;
+        super.handlerAdded(ctx);
+        decoder().flowController().incrementWindowSize(connection().connectionStream(), CONNECTION_WINDOW_BYTES);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+        if (cause.getCause() instanceof Http2Exception) {
+            onError(ctx, false, cause);
+        } else {
+            Sockets.closeOnError(ctx, cause);
+        }
+    }
+
+    final ChannelHandlerContext context() {
+        return Objects.requireNonNull(context);
+    }
+
+    final void writeHead(int streamId, Http2Headers head, boolean last) {
+        encoder().writeHeaders(context(), streamId, head, 0, last, context().newPromise());
+    }
+
+    /** Completes once flow control has let the bytes pass. */
+    final ChannelFuture writeBody(int streamId, ByteBuf bytes, boolean last) {
+        return encoder()
+                .writeData(context(), streamId, bytes, 0, last, context().newPromise());
+    }
+
+    final ChannelFuture writeBody(int streamId, byte[] whole) {
+        return writeBody(streamId, Unpooled.wrappedBuffer(whole), true);
+    }
+
+    final void reset(int streamId) {
+        resetStream(context(), streamId, Http2Error.CANCEL.code(), context().newPromise());
+    }
+}

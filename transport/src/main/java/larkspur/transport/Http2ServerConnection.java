@@ -1,0 +1,214 @@
+package larkspur.transport;
+
+import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http.HttpHeaderNames.DATE;
+import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
+import static io.netty.handler.codec.http2.Http2CodecUtil.HTTP_UPGRADE_STREAM_ID;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2EventAdapter;
+import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** A server's side of HTTP/2. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Http2ServerConnection extends Http2Endpoint implements Caller.Protocol {
+    private final Caller caller;
+    private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
+    /** Those whose request has not ended, oldest first. */
+    private final SequencedSet<StreamExchange> reading = new LinkedHashSet<>();
+
+    private @Nullable HttpRequest upgradeRequest;
+
+    /** The request that asked for an upgrade, if one did, is handled once the client's settings have come. */
+    Http2ServerConnection(Caller caller, @Nullable HttpRequest upgradeRequest) {
+        super(true);
+        this.caller = caller;
+        this.upgradeRequest = upgradeRequest;
+        Events events = new Events();
+        decoder().frameListener(events);
+        connection().addListener(events);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) throws Exception {
+        ctx.channel().config().setAutoRead(ctx.channel().isWritable());
+        super.channelWritabilityChanged(ctx);
+    }
+
+    @Override
+    protected void handleServerHeaderDecodeSizeError(ChannelHandlerContext ctx, Http2Stream stream) {
+        new StreamExchange(stream, "GET", "", Headers.NONE).refuse(Unreadable.HEAD_TOO_LARGE);
+        // Netty resets the stream next, which would drop a body that is still in the flow controller.
+        flush(ctx);
+    }
+
+    @Override
+    public void refuseRequestsOlderThan(long second) {
+        while (!reading.isEmpty() && reading.getFirst().startSecond < second) {
+            StreamExchange slow = reading.removeFirst();
+            slow.stopReading(Unreadable.TOO_SLOW);
+            flush(context());
+            reset(slow.streamId);
+        }
+    }
+
+    @Override
+    public boolean isIdle() {
+        return upgradeRequest != null || connection().numActiveStreams() == 0;
+    }
+
+    private final class Events extends Http2EventAdapter {
+        @Override
+        public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
+            HttpRequest request = upgradeRequest;
+            if (request != null) {
+                upgradeRequest = null;
+                Http2Stream stream = connection().stream(HTTP_UPGRADE_STREAM_ID);
+                StreamExchange exchange =
+                        new StreamExchange(stream, request.method(), request.target(), request.headers());
+                exchange.read(Unpooled.wrappedBuffer(request.body()), true);
+            }
+        }
+
+        @Override
+        public void onHeadersRead(
+                ChannelHandlerContext ctx,
+                int streamId,
+                Http2Headers head,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean last) {
+            Http2Stream stream = connection().stream(streamId);
+            StreamExchange exchange = stream.getProperty(exchangeKey);
+            if (exchange == null) {
+                exchange = begin(stream, head, last);
+            }
+            exchange.read(Unpooled.EMPTY_BUFFER, last);
+        }
+
+        private StreamExchange begin(Http2Stream stream, Http2Headers head, boolean last) {
+            CharSequence method = head.method();
+            CharSequence path = head.path();
+            StreamExchange exchange = new StreamExchange(
+                    stream, String.valueOf(method), String.valueOf(path), Headers.copyOf(head.iterator(), head.size()));
+            if (!last) {
+                reading.add(exchange);
+            }
+            if (method == null || path == null) {
+                exchange.stopReading(Unreadable.MALFORMED);
+            } else if (head.getLong(CONTENT_LENGTH, 0) > caller.server.maxBodyBytes) {
+                exchange.stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
+            } else if (!last && head.contains(EXPECT, "100-continue", true)) {
+                writeHead(
+                        stream.id(), new DefaultHttp2Headers().status(HttpResponseStatus.CONTINUE.codeAsText()), false);
+            }
+            return exchange;
+        }
+
+        @Override
+        public int onDataRead(ChannelHandlerContext ctx, int streamId, ByteBuf data, int padding, boolean last) {
+            StreamExchange exchange = connection().stream(streamId).getProperty(exchangeKey);
+            if (exchange != null) {
+                exchange.read(data, last);
+            }
+            return data.readableBytes() + padding;
+        }
+
+        @Override
+        public void onStreamClosed(Http2Stream stream) {
+            StreamExchange exchange = stream.getProperty(exchangeKey);
+            if (exchange != null) {
+                reading.remove(exchange);
+                exchange.abandon();
+            }
+        }
+    }
+
+    private final class StreamExchange extends ServerExchange {
+        final int streamId;
+        private boolean refused;
+
+        StreamExchange(Http2Stream stream, String method, String target, Headers headers) {
+            super(caller, method, target, headers);
+            this.streamId = stream.id();
+            stream.setProperty(exchangeKey, this);
+        }
+
+        void read(ByteBuf piece, boolean last) {
+            if (last) {
+                reading.remove(this);
+            }
+            if (refused) {
+                return;
+            }
+            if (!append(piece)) {
+                stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
+            } else if (last) {
+                dispatch();
+            } else {
+                holdMemory();
+            }
+        }
+
+        /** The rest of the body is discarded. A reset would be shorter, but some clients then drop the answer. */
+        void stopReading(Unreadable why) {
+            if (!refused) {
+                refused = true;
+                refuse(why);
+            }
+        }
+
+        @Override
+        void writeWhole(int status, Headers headers, int length, byte[] body) {
+            Http2Headers head = head(status, headers);
+            if (length >= 0) {
+                head.addInt(CONTENT_LENGTH, length);
+            }
+            writeHead(streamId, head, body.length == 0);
+            if (body.length > 0) {
+                holdUntil(writeBody(streamId, body), body.length);
+            }
+        }
+
+        @Override
+        void writeStreamHead(int status, Headers headers) {
+            writeHead(streamId, head(status, headers), false);
+        }
+
+        @Override
+        void writeBatch(ByteBuf bytes, boolean last, Runnable more) {
+            int size = bytes.readableBytes();
+            ChannelFuture passed = writeBody(streamId, bytes, last);
+            holdUntil(passed, size);
+            if (!last) {
+                passed.addListener(_ -> more.run());
+            }
+            flush(context());
+        }
+
+        private void holdUntil(ChannelFuture passed, int bytes) {
+            caller.hold(bytes);
+            passed.addListener(_ -> caller.hold(-bytes));
+        }
+
+        private Http2Headers head(int status, Headers headers) {
+            Http2Headers head = new DefaultHttp2Headers(false)
+                    .status(HttpResponseStatus.valueOf(status).codeAsText());
+            headers.forEach(head::add);
+            return head.add(DATE, caller.server.date());
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package larkspur.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One request on a server, from its head to the end of its answer. A subclass writes the answer in its protocol. */
+abstract class ServerExchange implements Exchange {
+    private static final int BATCH_BYTES = 64 << 10;
+    private static final int OVERHEAD_BYTES = 512;
+
+    final long startSecond;
+
+    private final Caller caller;
+    private final String method;
+    private final String target;
+    private final Headers headers;
+    private final Body body = new Body();
+    private @Nullable HttpRequest request;
+    private @Nullable Runnable onAbandoned;
+    private int heldBytes;
+    private boolean answered;
+    private boolean complete;
+    private boolean abandoned;
+
+    ServerExchange(Caller caller, String method, String target, Headers headers) {
+        this.caller = caller;
+        this.method = method;
+        this.target = target;
+        this.headers = headers;
+        this.startSecond = caller.server.seconds();
+        caller.noteActivity();
+    }
+
+    /** Writes an answer whose body, if it has one, is at hand. A length of -1 is left out. */
+    abstract void writeWhole(int status, Headers headers, int length, byte[] body);
+
+    abstract void writeStreamHead(int status, Headers headers);
+
+    /** Runs {@code more} once the caller has room again, unless these bytes are the last. */
+    abstract void writeBatch(ByteBuf bytes, boolean last, Runnable more);
+
+    /** Counts the request against the server's memory for as long as the handler hasn't got it. */
+    final void holdMemory() {
+        if (!abandoned) {
+            setHeld(OVERHEAD_BYTES + target.length() + headers.weightBytes() + 2 * body.size());
+        }
+    }
+
+    /** Returns false, and takes nothing, if the body would be too large. */
+    final boolean append(ByteBuf piece) {
+        boolean fits = body.size() + piece.readableBytes() <= caller.server.maxBodyBytes;
+        if (fits) {
+            body.append(piece);
+        }
+        return fits;
+    }
+
+    final HttpRequest toRequest() {
+        return HttpRequest.of(method, target, headers, body.toBytes());
+    }
+
+    final void dispatch() {
+        setHeld(0);
+        if (!abandoned) {
+            request = toRequest();
+            NettyLoop.guard(() -> caller.server.handler.handle(this));
+        }
+    }
+
+    final void refuse(Unreadable why) {
+        setHeld(0);
+        NettyLoop.guard(() -> respond(caller.server.handler.refuse(why.status(), why.cause())));
+    }
+
+    final void abandon() {
+        setHeld(0);
+        if (!complete && !abandoned) {
+            abandoned = true;
+            if (onAbandoned != null) {
+                caller.server.loop.execute(onAbandoned);
+            }
+        }
+    }
+
+    @Override
+    public final HttpRequest request() {
+        return Objects.requireNonNull(request);
+    }
+
+    @Override
+    public final void respond(HttpResponse response) {
+        if (beginAnswer()) {
+            complete = true;
+            byte[] content = response.body();
+            writeWhole(response.status(), response.headers(), content.length, isHead() ? HttpRequest.NO_BODY : content);
+        }
+    }
+
+    @Override
+    public final void stream(int status, Headers fields, Iterator<byte[]> chunks) {
+        if (!beginAnswer()) {
+            return;
+        }
+        if (isHead()) {
+            complete = true;
+            writeWhole(status, fields, -1, HttpRequest.NO_BODY);
+        } else {
+            writeStreamHead(status, fields);
+            pump(chunks);
+        }
+    }
+
+    @Override
+    public final void onAbandoned(Runnable task) {
+        onAbandoned = task;
+        if (abandoned) {
+            caller.server.loop.execute(task);
+        }
+    }
+
+    @Override
+    public final void closeConnection() {
+        caller.outflow.abort();
+    }
+
+    private void pump(Iterator<byte[]> chunks) {
+        if (abandoned || !caller.channel.isOpen()) {
+            return;
+        }
+        ByteBuf batch = caller.channel.alloc().ioBuffer();
+        while (batch.readableBytes() < BATCH_BYTES && chunks.hasNext()) {
+            batch.writeBytes(chunks.next());
+        }
+        complete = !chunks.hasNext();
+        writeBatch(batch, complete, () -> caller.server.loop.execute(() -> pump(chunks)));
+    }
+
+    private boolean beginAnswer() {
+        if (answered) {
+            throw new IllegalStateException("a request was answered twice");
+        }
+        answered = true;
+        return !abandoned && caller.channel.isOpen();
+    }
+
+    private boolean isHead() {
+        return method.equals("HEAD");
+    }
+
+    private void setHeld(int bytes) {
+        int change = bytes - heldBytes;
+        heldBytes = bytes;
+        caller.hold(change);
+    }
+}

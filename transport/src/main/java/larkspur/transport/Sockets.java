@@ -1,0 +1,105 @@
+package larkspur.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Listening and connecting, without ever blocking the loop. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Sockets {
+    private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
+    private static final int ACCEPT_BACKLOG = 4096;
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
+
+    private Sockets() {}
+
+    /** Binds before it returns, on any thread, and hands each new connection over on the loop. */
+    static Channel listen(NettyLoop loop, InetSocketAddress address, Consumer<Channel> accepted) {
+        ServerSocketChannel socket = bind(address);
+        return new ServerBootstrap()
+                .group(loop.thread())
+                .channelFactory((ChannelFactory<NioServerSocketChannel>) () -> new NioServerSocketChannel(socket))
+                .childHandler(onRegistered(accepted))
+                .register()
+                .channel();
+    }
+
+    private static ServerSocketChannel bind(InetSocketAddress address) {
+        try {
+            ServerSocketChannel socket = ServerSocketChannel.open();
+            try {
+                return socket.bind(new InetSocketAddress(address.getHostString(), address.getPort()), ACCEPT_BACKLOG);
+            } catch (IOException e) {
+                socket.close();
+                throw e;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Can't listen on " + name(address) + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Looks the host up afresh, off the loop, and connects. One of the callbacks runs, on the loop. */
+    static void connect(
+            NettyLoop loop, InetSocketAddress address, Consumer<Channel> connected, Consumer<String> failed) {
+        Thread.startVirtualThread(() -> {
+            InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+            loop.execute(() -> {
+                if (resolved.isUnresolved()) {
+                    failed.accept("unknown host " + address.getHostString());
+                    return;
+                }
+                ChannelFuture attempt = new Bootstrap()
+                        .group(loop.thread())
+                        .channel(NioSocketChannel.class)
+                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+                        // Closing discards what the kernel still holds, which could otherwise arrive minutes later.
+                        .option(ChannelOption.SO_LINGER, 0)
+                        .handler(onRegistered(_ -> {}))
+                        .connect(resolved);
+                attempt.addListener(_ -> NettyLoop.guard(() -> {
+                    if (attempt.isSuccess()) {
+                        connected.accept(attempt.channel());
+                    } else {
+                        failed.accept(String.valueOf(attempt.cause().getMessage()));
+                    }
+                }));
+            });
+        });
+    }
+
+    /** Peers come and go, so a broken socket is no news. */
+    static void closeOnError(ChannelHandlerContext ctx, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOG.warn("Closing the connection with {}", ctx.channel().remoteAddress(), cause);
+        }
+        ctx.close();
+    }
+
+    static String name(InetSocketAddress address) {
+        return address.getHostString() + ":" + address.getPort();
+    }
+
+    private static ChannelInitializer<Channel> onRegistered(Consumer<Channel> action) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                action.accept(channel);
+            }
+        };
+    }
+}

@@ -1,0 +1,204 @@
+package larkspur.transport;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient.Version;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class HttpServerTest {
+    @AutoClose
+    private final Rig rig = new Rig();
+
+    @ParameterizedTest
+    @EnumSource
+    void servesTheJdkClient(Version version) throws Exception {
+        URI url = Rig.url(rig.serve(Rig::echo)).resolve("/a%20b?x=1");
+        try (var client = jdkClient(version)) {
+            // The first request is the one that upgrades, body and all.
+            for (String body : new String[] {"first", "x".repeat(Rig.MAX_BODY_BYTES)}) {
+                var answer =
+                        client.send(to(url).POST(BodyPublishers.ofString(body)).build(), BodyHandlers.ofString());
+                assertThat(answer.version()).isEqualTo(version);
+                assertThat(answer.body()).isEqualTo("POST /a%20b?x=1 " + body);
+            }
+            var head = client.send(to(url).HEAD().build(), BodyHandlers.ofString());
+            assertThat(head.body()).isEmpty();
+            assertThat(head.headers().firstValue("content-length")).hasValue("15");
+
+            var unsized = BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(new byte[] {'z'}));
+            var continued =
+                    client.send(to(url).expectContinue(true).PUT(unsized).build(), BodyHandlers.ofString());
+            assertThat(continued.body()).isEqualTo("PUT /a%20b?x=1 z");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void refusesALargeBodyAndGoesOn(Version version) throws Exception {
+        URI url = Rig.url(rig.serve(Rig::echo));
+        byte[] large = new byte[5 << 20];
+        try (var client = jdkClient(version)) {
+            for (var body : List.of(
+                    BodyPublishers.ofByteArray(large),
+                    BodyPublishers.ofInputStream(() -> new ByteArrayInputStream(large)))) {
+                assertThat(client.send(to(url).build(), BodyHandlers.ofString()).version())
+                        .isEqualTo(version);
+                var answer = client.send(to(url).POST(body).build(), BodyHandlers.ofString());
+                assertThat(answer.statusCode()).isEqualTo(413);
+                assertThat(answer.body()).contains("65536 bytes");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void streamsNoFasterThanTheCallerReads(Version version) throws Exception {
+        int chunks = 4096;
+        byte[] chunk = new byte[64 << 10];
+        AtomicInteger asked = new AtomicInteger();
+        URI url = Rig.url(rig.serve(exchange -> exchange.stream(
+                200,
+                Headers.NONE,
+                Stream.generate(() -> chunk)
+                        .limit(chunks)
+                        .peek(_ -> asked.incrementAndGet())
+                        .iterator())));
+        try (var client = jdkClient(version);
+                InputStream body = client.send(to(url).build(), BodyHandlers.ofInputStream())
+                        .body()) {
+            await().during(Duration.ofSeconds(1)).atMost(Rig.PATIENCE).until(() -> asked.get() < chunks / 4);
+            assertThat(body.transferTo(OutputStream.nullOutputStream())).isEqualTo((long) chunks * chunk.length);
+        }
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrder() throws IOException {
+        HttpServer server = rig.serve(exchange -> {
+            if (exchange.request().path().endsWith("0")) {
+                rig.loop.schedule(Duration.ofMillis(2), () -> Rig.echo(exchange));
+            } else {
+                Rig.echo(exchange);
+            }
+        });
+        var paths = Stream.iterate(1000, n -> n + 1)
+                .limit(200)
+                .map(n -> "GET /" + n)
+                .toList();
+        String requests = String.join(" HTTP/1.1\r\n\r\n", paths) + " HTTP/1.1\r\nConnection: close\r\n\r\n";
+        assertThat(talk(server, requests)).containsSubsequence(paths);
+    }
+
+    @Test
+    void refusesWhatIsNotHttp() throws IOException {
+        HttpServer server = rig.serve(Rig::echo);
+        assertThat(talk(server, "GET /ok HTTP/1.1\r\n\r\nhello there\r\n\r\n"))
+                .containsSubsequence("200 OK", "400 Bad");
+        assertThat(talk(server, "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+                .contains("400 Bad");
+        assertThat(talk(server, "POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n"))
+                .contains("400 Bad");
+        assertThat(talk(server, "GET /" + "a".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
+                .contains(" 414 ");
+        assertThat(talk(server, "GET / HTTP/1.1\r\nA: " + "a".repeat(20_000) + "\r\n\r\n"))
+                .contains(" 431 ");
+        assertThat(talk(server, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
+                .startsWith("HTTP/1.1 413");
+    }
+
+    @Test
+    void servesOldAndProxiedForms() throws IOException {
+        assertThat(talk(rig.serve(Rig::echo), "GET http://shop.test/a?b HTTP/1.0\r\n\r\n"))
+                .endsWith("GET /a?b");
+    }
+
+    @Test
+    void cutsOffSlowAndIdleCallers() throws IOException {
+        HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, 100, Rig::echo, Duration.ofMillis(10));
+        assertThat(talk(server, "GET / HTTP/1.1\r\nHost:")).contains(" 408 ");
+        assertThat(talk(server, "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nab"))
+                .contains(" 408 ");
+        assertThat(talk(server, "")).isEmpty();
+        assertThat(talk(server, "GET /then-idle HTTP/1.1\r\n\r\n")).endsWith("GET /then-idle");
+    }
+
+    @Test
+    void closesACallerWhoseAnswersPileUp() throws Exception {
+        HttpResponse large = HttpResponse.of(200, "text/plain", new byte[1 << 20]);
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        HttpServer server = rig.serve(exchange -> {
+            if (exchange.request().path().equals("/")) {
+                exchange.respond(large);
+            } else {
+                exchange.onAbandoned(() -> closed.complete(null));
+            }
+        });
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            Frames frames = new Frames(socket);
+            frames.writePreface();
+            frames.write(Frames.HEADERS, Frames.WHOLE_REQUEST, 1, Frames.GET_INDEX);
+            for (int stream = 3; stream < 600; stream += 2) {
+                frames.write(Frames.HEADERS, Frames.WHOLE_REQUEST, stream, Frames.GET_ROOT);
+            }
+            frames.flush();
+            assertThat(closed).succeedsWithin(Duration.ofSeconds(Caller.STALLED_SECONDS - 10));
+        }
+        assertThat(talk(server, "HEAD / HTTP/1.0\r\n\r\n")).contains("200 OK");
+    }
+
+    @Test
+    void tellsTheHandlerWhenAnHttp1CallerLeaves() throws IOException {
+        CompletableFuture<Void> abandoned = new CompletableFuture<>();
+        HttpServer server = rig.serve(exchange -> exchange.onAbandoned(() -> {
+            Rig.echo(exchange);
+            abandoned.complete(null);
+        }));
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+        }
+        assertThat(abandoned).succeedsWithin(Rig.PATIENCE);
+    }
+
+    @Test
+    void namesAPortThatIsTaken() {
+        HttpServer first = rig.serve(Rig::echo);
+        assertThatThrownBy(() -> HttpServer.start(rig.loop, first.address(), 1, Rig::echo))
+                .hasMessageContaining("Can't listen on " + Sockets.name(first.address()));
+    }
+
+    private static java.net.http.HttpRequest.Builder to(URI url) {
+        return java.net.http.HttpRequest.newBuilder(url);
+    }
+
+    private static java.net.http.HttpClient jdkClient(Version version) {
+        return java.net.http.HttpClient.newBuilder().version(version).build();
+    }
+
+    /** Sends the text, and reads until the server closes. */
+    private static String talk(HttpServer server, String text) throws IOException {
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            socket.getOutputStream().write(text.getBytes(ISO_8859_1));
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+        }
+    }
+}
