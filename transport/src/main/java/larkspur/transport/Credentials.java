@@ -1,0 +1,67 @@
+package larkspur.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.net.ProtocolException;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import larkspur.transport.v1.Hello;
+import larkspur.transport.v1.Proof;
+
+/** Who a node is, and how it shows that it knows the cluster's secret without sending it. */
+final class Credentials {
+    private static final String ALGORITHM = "HmacSHA256";
+    private static final int NONCE_BYTES = 16;
+
+    private final SecureRandom random = new SecureRandom();
+    private final Hello identity;
+    private final Mac mac;
+
+    Credentials(int self, String fingerprint, String secret) {
+        identity = Hello.newBuilder()
+                .setNode(self)
+                .setIncarnation(random.nextLong())
+                .setFingerprint(fingerprint)
+                .build();
+        try {
+            mac = Mac.getInstance(ALGORITHM);
+            mac.init(new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    Hello newHello() {
+        byte[] nonce = new byte[NONCE_BYTES];
+        random.nextBytes(nonce);
+        return identity.toBuilder().setNonce(ByteString.copyFrom(nonce)).build();
+    }
+
+    void checkCluster(Hello other) throws ProtocolException {
+        if (!other.getFingerprint().equals(identity.getFingerprint())) {
+            throw new ProtocolException("its cluster fingerprint is \"%s\", and this node's \"%s\""
+                    .formatted(other.getFingerprint().replaceAll("\\p{C}", "?"), identity.getFingerprint()));
+        }
+    }
+
+    /** Covers both nonces, so it can't be replayed, and the prover's role, so it can't be reflected. */
+    Proof prove(boolean proverDialled, byte[] proverHello, byte[] otherHello) {
+        mac.update((byte) (proverDialled ? 1 : 0));
+        mac.update((proverHello.length + ":").getBytes(UTF_8));
+        mac.update(proverHello);
+        return Proof.newBuilder()
+                .setHmac(ByteString.copyFrom(mac.doFinal(otherHello)))
+                .build();
+    }
+
+    void checkProof(Proof proof, boolean proverDialled, byte[] proverHello, byte[] otherHello)
+            throws ProtocolException {
+        if (!MessageDigest.isEqual(prove(proverDialled, proverHello, otherHello).toByteArray(), proof.toByteArray())) {
+            throw new ProtocolException("it has another cluster secret");
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package larkspur.transport;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What nodes send each other: a mark, the protocol's version and the frame's type, a byte each; the payload's length and a
+ * CRC-32C of type and payload, four bytes each; then the payload. The type of a message is its topic's number.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record Frame(int type, byte[] payload) {
+    static final int VERSION = 1;
+    static final int MAX_PAYLOAD_BYTES = 64 << 20;
+
+    static final int HELLO = 0xf0;
+    static final int PROOF = 0xf1;
+    static final int ALIVE = 0xf2;
+
+    private static final byte MARK = 'L';
+    private static final int HEADER_BYTES = 11;
+
+    static byte[] encode(int type, MessageLite message) {
+        int size = message.getSerializedSize();
+        if (size > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "a message of " + size + " bytes is over the limit of " + MAX_PAYLOAD_BYTES);
+        }
+        byte[] frame = new byte[HEADER_BYTES + size];
+        try {
+            message.writeTo(CodedOutputStream.newInstance(frame, HEADER_BYTES, size));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        ByteBuffer.wrap(frame)
+                .put(MARK)
+                .put((byte) VERSION)
+                .put((byte) type)
+                .putInt(size)
+                .putInt(checksum(type, frame, HEADER_BYTES));
+        return frame;
+    }
+
+    /** Returns null, and consumes nothing, until a whole frame has come. */
+    static @Nullable Frame decode(ByteBuf in, int maxPayloadBytes) throws ProtocolException {
+        if (in.readableBytes() < HEADER_BYTES) {
+            return null;
+        }
+        in.markReaderIndex();
+        if (in.readByte() != MARK) {
+            throw new ProtocolException("it is not a Larkspur node's peer port");
+        }
+        int version = in.readUnsignedByte();
+        if (version != VERSION) {
+            throw new ProtocolException("it speaks protocol version " + version + ", and this node version " + VERSION);
+        }
+        int type = in.readUnsignedByte();
+        long size = in.readUnsignedInt();
+        int checksum = in.readInt();
+        if (size > maxPayloadBytes) {
+            throw new ProtocolException("it sent a frame of over " + maxPayloadBytes + " bytes");
+        }
+        if (in.readableBytes() < size) {
+            in.resetReaderIndex();
+            return null;
+        }
+        byte[] payload = new byte[(int) size];
+        in.readBytes(payload);
+        if (checksum != checksum(type, payload, 0)) {
+            throw new ProtocolException("it sent a frame with a wrong checksum");
+        }
+        return new Frame(type, payload);
+    }
+
+    private static int checksum(int type, byte[] bytes, int from) {
+        CRC32C crc = new CRC32C();
+        crc.update(type);
+        crc.update(bytes, from, bytes.length - from);
+        return (int) crc.getValue();
+    }
+}

@@ -1,0 +1,178 @@
+package larkspur.transport;
+
+import com.google.protobuf.Empty;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.time.Duration;
+import java.util.List;
+import larkspur.transport.v1.Hello;
+import larkspur.transport.v1.Proof;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection between two nodes: its handshake, its frames and its signs of life. A side that has been sent something
+ * answers within a beat, with an empty frame if it has nothing to say. So silence after sending means that the connection is
+ * dead, and an idle one costs no packets.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Link extends ByteToMessageDecoder {
+    static final Duration BEAT = Duration.ofMillis(250);
+
+    private static final int DEAD_AFTER_BEATS = 12;
+    private static final int MAX_HANDSHAKE_BYTES = 64 << 10;
+    private static final byte[] ALIVE = Frame.encode(Frame.ALIVE, Empty.getDefaultInstance());
+
+    private final PeerNetwork network;
+    private final Channel channel;
+    private final Outflow outflow;
+    private final boolean dialled;
+    private final byte[] ownHello;
+    private byte @Nullable [] otherHello;
+    private @Nullable Peer peer;
+    private long incarnation;
+    private boolean established;
+    private boolean owesAnswer;
+    private boolean awaitsAnswer;
+    private int silentBeats;
+
+    /** The peer is known if this side dialled. */
+    Link(PeerNetwork network, Channel channel, @Nullable Peer dialledPeer) {
+        this.network = network;
+        this.channel = channel;
+        this.outflow = new Outflow(network.loop, channel, () -> {});
+        this.dialled = dialledPeer != null;
+        this.peer = dialledPeer;
+        Hello hello = network.credentials.newHello();
+        this.ownHello = hello.toByteArray();
+        send(Frame.encode(Frame.HELLO, hello));
+    }
+
+    boolean dialled() {
+        return dialled;
+    }
+
+    /** Tells the peer's process from its earlier ones. */
+    long incarnation() {
+        return incarnation;
+    }
+
+    long unsentBytes() {
+        return outflow.unsentBytes();
+    }
+
+    void send(byte[] frame) {
+        awaitsAnswer = true;
+        write(frame);
+    }
+
+    void close() {
+        outflow.abort();
+    }
+
+    /** Counts beats rather than reading a clock, so that a pause of this process is not held against the peer. */
+    void beat() {
+        if ((awaitsAnswer || !established) && ++silentBeats > DEAD_AFTER_BEATS) {
+            close();
+        } else if (owesAnswer) {
+            write(ALIVE);
+        }
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext ctx, ByteBuf in, List<Object> out) {
+        if (established) {
+            awaitsAnswer = false;
+            silentBeats = 0;
+        }
+        try {
+            Frame frame;
+            while (channel.isOpen()
+                    && (frame = Frame.decode(in, established ? Frame.MAX_PAYLOAD_BYTES : MAX_HANDSHAKE_BYTES))
+                            != null) {
+                read(frame);
+            }
+            // A large frame may be on its way for many beats.
+            owesAnswer |= established && in.isReadable();
+        } catch (ProtocolException | InvalidProtocolBufferException e) {
+            network.warn("Refused " + name() + ": " + e.getMessage());
+            in.skipBytes(in.readableBytes());
+            channel.close();
+        }
+    }
+
+    private void read(Frame frame) throws ProtocolException, InvalidProtocolBufferException {
+        if (established && peer != null) {
+            if (frame.type() != Frame.ALIVE) {
+                owesAnswer = true;
+                peer.heardOn(this);
+                network.deliver(peer.node, frame);
+            }
+        } else if (frame.type() == Frame.HELLO && otherHello == null) {
+            readHello(frame.payload());
+        } else if (frame.type() == Frame.PROOF && otherHello != null && peer != null) {
+            network.credentials.checkProof(Proof.parseFrom(frame.payload()), !dialled, otherHello, ownHello);
+            if (!dialled) {
+                sendProof(otherHello);
+            }
+            established = true;
+            awaitsAnswer = false;
+            silentBeats = 0;
+            peer.established(this);
+        } else {
+            throw new ProtocolException("it skipped the handshake");
+        }
+    }
+
+    private void readHello(byte[] bytes) throws ProtocolException, InvalidProtocolBufferException {
+        Hello hello = Hello.parseFrom(bytes);
+        network.credentials.checkCluster(hello);
+        Peer claimed = network.peer(hello.getNode());
+        if (claimed == null || (dialled && !claimed.equals(peer))) {
+            throw new ProtocolException("it says that it is node " + hello.getNode());
+        }
+        peer = claimed;
+        otherHello = bytes;
+        incarnation = hello.getIncarnation();
+        if (dialled) {
+            sendProof(bytes);
+        }
+    }
+
+    private void sendProof(byte[] hello) {
+        write(Frame.encode(Frame.PROOF, network.credentials.prove(dialled, ownHello, hello)));
+    }
+
+    private void write(byte[] frame) {
+        owesAnswer = false;
+        channel.write(Unpooled.wrappedBuffer(frame));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext ctx) throws Exception {
+        super.channelInactive(ctx);
+        if (dialled && otherHello != null && !established) {
+            network.warn("The handshake with " + name() + " broke off. It may have another cluster secret");
+        }
+        if (peer != null) {
+            peer.closed(this);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+        Sockets.closeOnError(ctx, cause);
+    }
+
+    private String name() {
+        if (peer != null) {
+            return "node " + peer.node;
+        }
+        return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "a caller";
+    }
+}

@@ -1,0 +1,132 @@
+package larkspur.transport;
+
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The way to one other node. Whichever side first has something to send dials, so a node of a large cluster is connected only
+ * to those that it works with.
+ *
+ * <p>If both dial at once, neither link is closed, since that would lose what is on it. The lower node sends on its newest, the
+ * higher follows, and the spare one falls silent.
+ */
+final class Peer {
+    private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
+    private static final long MAX_QUEUED_BYTES = 32 << 20;
+    private static final Duration REDIAL_GAP = Duration.ofMillis(50);
+
+    final int node;
+
+    private final PeerNetwork network;
+    private final InetSocketAddress address;
+    private final List<byte[]> waiting = new ArrayList<>();
+    private long waitingBytes;
+    private @Nullable Link current;
+    private @Nullable Link spare;
+    private @Nullable Link attempt;
+    private boolean dialling;
+    private long nextDialNanos;
+
+    Peer(PeerNetwork network, int node, InetSocketAddress address) {
+        this.network = network;
+        this.node = node;
+        this.address = address;
+        this.nextDialNanos = network.loop.nanoTime();
+    }
+
+    boolean hasRoom() {
+        return (current == null ? waitingBytes : current.unsentBytes()) < MAX_QUEUED_BYTES;
+    }
+
+    /** Without a link, the frame waits for one attempt to connect. */
+    void send(byte[] frame) {
+        if (current != null) {
+            current.send(frame);
+            return;
+        }
+        waiting.add(frame);
+        waitingBytes += frame.length;
+        if (!dialling) {
+            dialling = true;
+            network.loop.schedule(Duration.ofNanos(nextDialNanos - network.loop.nanoTime()), this::dial);
+        }
+    }
+
+    void established(Link link) {
+        if (link.equals(attempt)) {
+            endAttempt();
+        }
+        if (current == null) {
+            LOG.info("Connected to node {}", node);
+        } else if (current.incarnation() != link.incarnation() || current.dialled() == link.dialled()) {
+            // Nothing that an earlier process sent may be read after what its successor sends.
+            closeLinks();
+        } else if (spare != null) {
+            spare.close();
+        }
+        spare = current;
+        current = link;
+        waiting.forEach(link::send);
+        dropWaiting();
+    }
+
+    void heardOn(Link link) {
+        if (link.equals(spare) && node < network.self) {
+            spare = current;
+            current = link;
+        }
+    }
+
+    void closed(Link link) {
+        if (link.equals(attempt)) {
+            failedToConnect();
+        } else if (link.equals(current)) {
+            LOG.info("Lost the connection to node {}", node);
+            closeLinks();
+        } else if (link.equals(spare)) {
+            spare = null;
+        }
+    }
+
+    private void dial() {
+        if (current != null) {
+            endAttempt();
+            return;
+        }
+        Sockets.connect(network.loop, address, channel -> attempt = network.open(channel, this), cause -> {
+            network.warn("Can't reach node " + node + " at " + Sockets.name(address) + ": " + cause);
+            failedToConnect();
+        });
+    }
+
+    private void failedToConnect() {
+        endAttempt();
+        dropWaiting();
+    }
+
+    private void endAttempt() {
+        attempt = null;
+        dialling = false;
+        nextDialNanos = network.loop.nanoTime() + REDIAL_GAP.toNanos();
+    }
+
+    private void dropWaiting() {
+        waiting.clear();
+        waitingBytes = 0;
+    }
+
+    private void closeLinks() {
+        for (Link link : new Link[] {current, spare}) {
+            if (link != null) {
+                link.close();
+            }
+        }
+        current = null;
+        spare = null;
+    }
+}

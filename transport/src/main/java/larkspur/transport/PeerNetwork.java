@@ -1,0 +1,155 @@
+package larkspur.transport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.netty.channel.Channel;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import larkspur.platform.Network;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The network over TCP. Peers prove that they know the cluster's secret, but what follows is not encrypted. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class PeerNetwork implements Network, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
+    private static final int SPARE_LINKS = 1000;
+    private static final int BEATS_BETWEEN_EQUAL_WARNINGS = 240;
+    private static final int MAX_DISTINCT_WARNINGS = 100;
+
+    final NettyLoop loop;
+    final int self;
+    final Credentials credentials;
+
+    private final Map<Integer, Peer> peers = new HashMap<>();
+    private final Map<Integer, Receiver> receivers = new HashMap<>();
+    private final Set<Link> links = new HashSet<>();
+    private final Set<String> recentWarnings = new HashSet<>();
+    private final Channel listener;
+    private long beats;
+
+    /**
+     * Listens from any thread, and returns once the port is bound.
+     *
+     * @param nodes every node's peer address, by number; a host name is looked up again for each connection
+     * @param fingerprint what all nodes must agree on; it is shown in the log when they don't
+     * @throws java.io.UncheckedIOException if the port can't be bound
+     */
+    public PeerNetwork(
+            NettyLoop loop,
+            int self,
+            InetSocketAddress listenOn,
+            List<InetSocketAddress> nodes,
+            String fingerprint,
+            String secret) {
+        this.loop = loop;
+        this.self = self;
+        this.credentials = new Credentials(self, fingerprint, secret);
+        for (int node = 0; node < nodes.size(); node++) {
+            if (node != self) {
+                peers.put(node, new Peer(this, node, nodes.get(node)));
+            }
+        }
+        this.listener = Sockets.listen(loop, listenOn, this::accept);
+        loop.execute(this::beat);
+    }
+
+    @Override
+    public void send(int node, Topic topic, MessageLite message) {
+        if (node == self) {
+            ByteString bytes = message.toByteString();
+            loop.execute(() -> deliver(self, topic.number, bytes));
+            return;
+        }
+        Peer peer = peer(node);
+        if (peer == null) {
+            throw new IllegalArgumentException("there is no node " + node);
+        }
+        if (peer.hasRoom()) {
+            peer.send(Frame.encode(topic.number, message));
+        } else {
+            warn("Dropping messages to node " + node + ": too much is queued for it");
+        }
+    }
+
+    @Override
+    public void listen(Topic topic, Receiver receiver) {
+        receivers.put(topic.number, receiver);
+    }
+
+    /** Call it from any thread, before closing the loop. */
+    @Override
+    public void close() {
+        loop.call(() -> {
+            List.copyOf(links).forEach(Link::close);
+            return listener.close();
+        });
+    }
+
+    @Nullable
+    Peer peer(int node) {
+        return peers.get(node);
+    }
+
+    Link open(Channel channel, @Nullable Peer dialled) {
+        Link link = new Link(this, channel, dialled);
+        links.add(link);
+        channel.closeFuture().addListener(_ -> links.remove(link));
+        channel.pipeline().addLast(link);
+        if (dialled != null && !listener.isOpen()) {
+            link.close();
+        }
+        return link;
+    }
+
+    void deliver(int from, Frame frame) {
+        deliver(from, frame.type(), UnsafeByteOperations.unsafeWrap(frame.payload()));
+    }
+
+    private void deliver(int from, int topic, ByteString message) {
+        Receiver receiver = receivers.get(topic);
+        if (receiver == null) {
+            warn("Dropping messages of topic " + topic + " from node " + from + ": nothing here listens to it");
+            return;
+        }
+        NettyLoop.guard(() -> {
+            try {
+                receiver.receive(from, message);
+            } catch (InvalidProtocolBufferException e) {
+                warn("Dropping an unreadable message of topic " + topic + " from node " + from + ": " + e.getMessage());
+            }
+        });
+    }
+
+    /** Trouble with a peer comes back at every attempt, so each warning is logged once a minute at most. */
+    void warn(String warning) {
+        if (recentWarnings.size() < MAX_DISTINCT_WARNINGS && recentWarnings.add(warning)) {
+            LOG.warn(warning);
+        }
+    }
+
+    private void accept(Channel channel) {
+        if (links.size() < 2 * peers.size() + SPARE_LINKS) {
+            open(channel, null);
+        } else {
+            channel.close();
+        }
+    }
+
+    private void beat() {
+        List.copyOf(links).forEach(Link::beat);
+        if (++beats % BEATS_BETWEEN_EQUAL_WARNINGS == 0) {
+            recentWarnings.clear();
+        }
+        if (listener.isOpen()) {
+            loop.schedule(Link.BEAT, this::beat);
+        }
+    }
+}

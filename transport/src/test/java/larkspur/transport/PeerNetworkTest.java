@@ -1,0 +1,202 @@
+package larkspur.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.StringValue;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import larkspur.platform.Network.Topic;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.slf4j.LoggerFactory;
+
+class PeerNetworkTest {
+    private final Logger logger = (Logger) LoggerFactory.getLogger("larkspur.transport");
+    private final List<String> log = new CopyOnWriteArrayList<>();
+    private final List<String> heard = new CopyOnWriteArrayList<>();
+    private List<InetSocketAddress> addresses;
+
+    @AutoClose
+    private final NettyLoop loop = new NettyLoop("near");
+
+    @AutoClose
+    private final NettyLoop farLoop = new NettyLoop("far");
+
+    @BeforeEach
+    void pickPortsAndWatchTheLog() throws IOException {
+        try (ServerSocket first = Rig.listen();
+                ServerSocket second = Rig.listen()) {
+            addresses = List.of(address(first), address(second));
+        }
+        AppenderBase<ILoggingEvent> appender = new AppenderBase<>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                log.add(event.getFormattedMessage());
+            }
+        };
+        appender.start();
+        logger.addAppender(appender);
+    }
+
+    @AfterEach
+    void stopWatching() {
+        logger.detachAndStopAllAppenders();
+    }
+
+    @Test
+    void losesNothingWhenBothDialAtOnce() {
+        PeerNetwork zero = start(0);
+        PeerNetwork one = start(1);
+        for (int n = 0; n < 500; n++) {
+            send(zero, 1, "" + n);
+            send(one, 0, "" + n);
+        }
+        send(zero, 0, "me");
+        await().atMost(Rig.PATIENCE).until(() -> heard.size() == 1001);
+        assertThat(heard).doesNotHaveDuplicates().contains("0>1 499", "1>0 499", "0>0 me");
+    }
+
+    @Test
+    void carriesTheLargestMessage() {
+        BytesValue large = BytesValue.of(ByteString.copyFrom(new byte[Frame.MAX_PAYLOAD_BYTES - 5]));
+        CompletableFuture<Integer> size = new CompletableFuture<>();
+        PeerNetwork one = start(1);
+        farLoop.execute(() -> one.listen(Topic.REPLICATION, (_, message) -> size.complete(message.size())));
+        PeerNetwork zero = start(0);
+        loop.execute(() -> zero.send(1, Topic.REPLICATION, large));
+        assertThat(size).succeedsWithin(Rig.PATIENCE).isEqualTo(Frame.MAX_PAYLOAD_BYTES);
+    }
+
+    @Test
+    void reachesARestartedPeer() {
+        PeerNetwork zero = start(0);
+        PeerNetwork one = start(1);
+        sendUntilHeard(zero, "before");
+        one.close();
+        await().atMost(Rig.PATIENCE).until(() -> {
+            send(zero, 1, "lost");
+            return log.stream().anyMatch(line -> line.startsWith("Can't reach node 1"));
+        });
+        start(1);
+        sendUntilHeard(zero, "after");
+    }
+
+    @Test
+    void boundsItsQueueForAFrozenPeerAndReplacesTheConnection() {
+        PeerNetwork zero = start(0);
+        PeerNetwork one = start(1);
+        sendUntilHeard(zero, "before");
+        AtomicInteger arrived = new AtomicInteger();
+        Semaphore thaw = new Semaphore(0);
+        farLoop.execute(() -> {
+            one.listen(Topic.REPLICATION, (_, _) -> arrived.incrementAndGet());
+            thaw.acquireUninterruptibly();
+        });
+        BytesValue megabyte = BytesValue.of(ByteString.copyFrom(new byte[1 << 20]));
+        loop.execute(() -> IntStream.range(0, 200).forEach(_ -> zero.send(1, Topic.REPLICATION, megabyte)));
+        try {
+            awaitLog("Dropping messages to node 1");
+            awaitLog("Lost the connection to node 1");
+        } finally {
+            thaw.release();
+        }
+        sendUntilHeard(zero, "after");
+        assertThat(arrived).hasValueLessThan(33);
+    }
+
+    @Test
+    void refusesAnotherSecret() {
+        start(1);
+        send(start(0, "three nodes", "a guess"), 1, "let me in");
+        awaitLog("Refused node 0: it has another cluster secret");
+        awaitLog("The handshake with node 1 broke off");
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void refusesAnotherClusterByName() {
+        start(1);
+        send(start(0, "five\nnodes", "secret"), 1, "let me in");
+        awaitLog("its cluster fingerprint is \"five?nodes\", and this node's \"three nodes\"");
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void refusesFramesThatItCannotTrust() throws IOException {
+        start(1);
+        byte[] frame = Frame.encode(Topic.SAGA.number, StringValue.of("hi"));
+        assertRefused(frame, "it skipped the handshake");
+        frame[frame.length - 1]++;
+        assertRefused(frame, "wrong checksum");
+        frame[3] = 1;
+        assertRefused(frame, "a frame of over 65536 bytes");
+        frame[1] = 2;
+        assertRefused(frame, "it speaks protocol version 2, and this node version 1");
+        assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void keepsItsWireFormat() {
+        assertThat(HexFormat.of().formatHex(Frame.encode(Topic.SAGA.number, StringValue.of("hi"))))
+                .isEqualTo("4c010200000004" + "37e01517" + "0a026869");
+    }
+
+    private void assertRefused(byte[] bytes, String why) throws IOException {
+        try (Socket socket = Rig.connect(addresses.get(1).getPort())) {
+            socket.getOutputStream().write(bytes);
+            awaitLog(why);
+        }
+    }
+
+    private void awaitLog(String text) {
+        await().atMost(Rig.PATIENCE).untilAsserted(() -> assertThat(log).anyMatch(line -> line.contains(text)));
+    }
+
+    private void sendUntilHeard(PeerNetwork zero, String text) {
+        await().atMost(Rig.PATIENCE).until(() -> {
+            send(zero, 1, text);
+            return heard.contains("0>1 " + text);
+        });
+    }
+
+    private PeerNetwork start(int node) {
+        return start(node, "three nodes", "secret");
+    }
+
+    private PeerNetwork start(int node, String fingerprint, String secret) {
+        NettyLoop own = node == 0 ? loop : farLoop;
+        return own.call(() -> {
+            PeerNetwork network = new PeerNetwork(own, node, addresses.get(node), addresses, fingerprint, secret);
+            network.listen(
+                    Topic.SAGA,
+                    (from, message) -> heard.add(from + ">" + node + " "
+                            + StringValue.parseFrom(message).getValue()));
+            return network;
+        });
+    }
+
+    private static void send(PeerNetwork from, int to, String text) {
+        from.loop.execute(() -> from.send(to, Topic.SAGA, StringValue.of(text)));
+    }
+
+    private static InetSocketAddress address(ServerSocket socket) {
+        return InetSocketAddress.createUnresolved("127.0.0.1", socket.getLocalPort());
+    }
+}
