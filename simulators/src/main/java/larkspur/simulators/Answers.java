@@ -1,0 +1,73 @@
+package larkspur.simulators;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Words a simulator's HTTP answers. */
+final class Answers {
+    private static final String JSON = "application/json";
+    static final HttpResponse GARBAGE = HttpResponse.of(200, JSON, "{\"resu<html>Bad gateway".getBytes(UTF_8));
+    static final HttpResponse READY = json(Map.of("status", "ok"));
+
+    private record Verdict(
+            @Nullable String key,
+            @Nullable Operation operation,
+            Result result,
+            @Nullable Instant expiresAt,
+            @Nullable String trackingNumber) {}
+
+    private record Problem(int status, String code, String detail) {}
+
+    private Answers() {}
+
+    static HttpResponse json(Object body) {
+        return HttpResponse.of(200, JSON, Json.bytes(body));
+    }
+
+    static HttpResponse problem(int status, String code, String detail) {
+        return HttpResponse.of(status, "application/problem+json", Json.bytes(new Problem(status, code, detail)));
+    }
+
+    static HttpResponse invalid(String detail) {
+        return problem(400, Result.INVALID.toString(), detail);
+    }
+
+    static HttpResponse wrongMethod(String allowed) {
+        return problem(405, "method_not_allowed", "this path takes " + allowed).with("allow", allowed);
+    }
+
+    /** Takes an outcome that has an answer. */
+    static HttpResponse of(Outcome outcome) {
+        int status = Objects.requireNonNull(outcome.result().status);
+        HttpResponse answer = status == 200
+                ? json(new Verdict(null, null, outcome.result(), outcome.expiresAt(), outcome.trackingNumber()))
+                : problem(status, outcome.result().toString(), meaning(status));
+        return outcome.replayed() ? answer.with("idempotent-replayed", "true") : answer;
+    }
+
+    static HttpResponse verdicts(List<LedgerLine> linesOfOrder) {
+        return json(Map.of(
+                "verdicts",
+                linesOfOrder.stream()
+                        .filter(line -> line.result().isVerdict() && !line.replayed())
+                        .map(line -> new Verdict(
+                                line.key(), line.operation(), line.result(), line.expiresAt(), line.trackingNumber()))
+                        .toList()));
+    }
+
+    private static String meaning(int status) {
+        return switch (status) {
+            case 409 -> "a call under this key is still running";
+            case 422 -> "this key was used with another body";
+            case 429 -> "too many calls";
+            case 503 -> "the provider is down";
+            default -> "something went wrong, and the call may have executed";
+        };
+    }
+}

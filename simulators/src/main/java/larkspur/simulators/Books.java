@@ -1,0 +1,235 @@
+package larkspur.simulators;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import larkspur.platform.Loop;
+import larkspur.simulators.Store.Row;
+import larkspur.simulators.Store.Table;
+import larkspur.simulators.v1.KeyRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a simulator remembers. A change can be read at once, and reaches the store with the rest of its batch. Batches
+ * are cut between the loop's tasks, so a crash never parts an effect from its ledger line.
+ */
+final class Books {
+    private static final int FORMAT = 1;
+    private static final int LINES_IN_A_CHUNK = 256;
+    private static final byte[] EMPTY = {};
+
+    private record Totals(int format, Provider provider, long lastSeq, Instant keysForgottenUpTo, Stats stats) {}
+
+    private final Provider provider;
+    private final Store store;
+    private final Loop loop;
+    private final Stats stats;
+    private final Map<String, Long> freeUnits = new HashMap<>();
+    private long lastSeq;
+    private Instant keysForgottenUpTo;
+    private Changes open = new Changes();
+    private Changes writing = new Changes();
+    private boolean busy;
+
+    /** @throws IllegalArgumentException if the store is another provider's, or in an unknown format */
+    Books(Provider provider, Store store, Loop loop) {
+        this.provider = provider;
+        this.store = store;
+        this.loop = loop;
+        byte[] stored = store.get(Table.TOTALS, EMPTY);
+        Totals totals =
+                stored == null ? new Totals(FORMAT, provider, 0, Instant.EPOCH, new Stats()) : totals(stored, provider);
+        lastSeq = totals.lastSeq;
+        keysForgottenUpTo = totals.keysForgottenUpTo;
+        stats = totals.stats;
+        provider.operations().stream()
+                .filter(operation -> operation != Operation.LOOKUP)
+                .forEach(operation -> stats.executed.putIfAbsent(operation, 0L));
+        for (Row row : store.scan(Table.STOCK, EMPTY, Integer.MAX_VALUE)) {
+            if (row.value().length > 0) {
+                freeUnits.put(new String(row.key(), UTF_8), number(row.value()));
+            }
+        }
+    }
+
+    private static Totals totals(byte[] stored, Provider provider) {
+        int format = Json.MAPPER.readTree(stored).path("format").asInt();
+        if (format != FORMAT) {
+            throw new IllegalArgumentException(
+                    "its data is in format " + format + ", and this version reads format " + FORMAT);
+        }
+        Totals totals = Json.MAPPER.readValue(stored, Totals.class);
+        if (totals.provider != provider) {
+            throw new IllegalArgumentException("its data belongs to a " + totals.provider + " simulator");
+        }
+        return totals;
+    }
+
+    Stats stats() {
+        return stats;
+    }
+
+    /** The number that the next line will have. */
+    long nextSeq() {
+        return lastSeq + 1;
+    }
+
+    void append(LedgerLine line) {
+        lastSeq = line.seq();
+        stats.count(line);
+        changes().lines.put(line.seq(), line);
+        open.orders.computeIfAbsent(line.order(), _ -> new ArrayList<>(1)).add(line.seq());
+    }
+
+    List<LedgerLine> linesOf(String order) {
+        List<LedgerLine> lines = new ArrayList<>();
+        byte[] stored = store.get(Table.ORDERS, order.getBytes(UTF_8));
+        LongBuffer numbers = ByteBuffer.wrap(stored == null ? EMPTY : stored).asLongBuffer();
+        while (numbers.hasRemaining()) {
+            long seq = numbers.get();
+            // The store may already show the batch that it is writing.
+            if (!writing.lines.containsKey(seq)) {
+                lines.add(Json.MAPPER.readValue(
+                        Objects.requireNonNull(store.get(Table.LEDGER, bytes(seq))), LedgerLine.class));
+            }
+        }
+        for (Changes changes : List.of(writing, open)) {
+            changes.orders.getOrDefault(order, List.of()).forEach(seq -> lines.add(changes.lines.get(seq)));
+        }
+        return lines;
+    }
+
+    /** The lines of a ledger up to a number, which must be written. Each small chunk is read when it is asked for. */
+    Stream<List<Row>> chunksOf(Table ledger, long last) {
+        return Stream.iterate(
+                chunk(ledger, 1, last),
+                rows -> !rows.isEmpty(),
+                rows -> chunk(ledger, number(rows.getLast().key()) + 1, last));
+    }
+
+    private List<Row> chunk(Table ledger, long first, long last) {
+        return store.scan(ledger, bytes(first), LINES_IN_A_CHUNK).stream()
+                .filter(row -> number(row.key()) <= last)
+                .toList();
+    }
+
+    KeyRecord key(String key) {
+        KeyRecord recent = open.keys.getOrDefault(key, writing.keys.get(key));
+        if (recent != null) {
+            return recent;
+        }
+        byte[] stored = store.get(Table.KEYS, key.getBytes(UTF_8));
+        try {
+            return stored == null ? KeyRecord.getDefaultInstance() : KeyRecord.parseFrom(stored);
+        } catch (InvalidProtocolBufferException damaged) {
+            throw new IllegalStateException("A stored key is damaged", damaged);
+        }
+    }
+
+    void putKey(String key, KeyRecord record) {
+        changes().keys.put(key, record);
+    }
+
+    /** Forgets the keys first used up to this time, and returns the latest time for which that was ever asked. */
+    Instant forgetKeysUpTo(Instant time) {
+        if (time.isAfter(keysForgottenUpTo)) {
+            keysForgottenUpTo = time;
+        }
+        return keysForgottenUpTo;
+    }
+
+    /** Null if the SKU is unlimited. */
+    @Nullable
+    Long freeUnits(String sku) {
+        return freeUnits.get(sku);
+    }
+
+    void setStock(String sku, @Nullable Long units, Instant now) {
+        changes().stockSets.add(new LedgerLine.StockSet(LedgerLine.VERSION, ++lastSeq, sku, units, now));
+        putFreeUnits(sku, units);
+    }
+
+    /** Does nothing to an unlimited SKU. */
+    void addFreeUnits(String sku, long units) {
+        Long free = freeUnits.get(sku);
+        if (free != null) {
+            putFreeUnits(sku, free + units);
+        }
+    }
+
+    private void putFreeUnits(String sku, @Nullable Long units) {
+        freeUnits.compute(sku, (_, _) -> units);
+        changes().stock.put(sku, units == null ? EMPTY : bytes(units));
+    }
+
+    /** Runs the task once every change so far would survive the process. */
+    void afterWritten(Runnable task) {
+        changes().waiting.add(task);
+    }
+
+    private Changes changes() {
+        if (!busy) {
+            busy = true;
+            loop.execute(this::write);
+        }
+        open.touched = true;
+        return open;
+    }
+
+    private void write() {
+        writing = open;
+        open = new Changes();
+        writing.totals = Json.bytes(new Totals(FORMAT, provider, lastSeq, keysForgottenUpTo, stats));
+        store.write(writing, () -> {
+            List<Runnable> waiting = writing.waiting;
+            writing = new Changes();
+            busy = open.touched;
+            if (busy) {
+                write();
+            }
+            waiting.forEach(Runnable::run);
+        });
+    }
+
+    private static byte[] bytes(long number) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
+    }
+
+    private static long number(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).getLong();
+    }
+
+    /** One batch. It holds objects, so that encoding them is the writer's work. */
+    private static final class Changes implements Store.Batch {
+        final Map<Long, LedgerLine> lines = new LinkedHashMap<>();
+        final Map<String, List<Long>> orders = new HashMap<>();
+        final Map<String, KeyRecord> keys = new HashMap<>();
+        final Map<String, byte[]> stock = new HashMap<>();
+        final List<LedgerLine.StockSet> stockSets = new ArrayList<>();
+        final List<Runnable> waiting = new ArrayList<>();
+        byte[] totals = EMPTY;
+        boolean touched;
+
+        @Override
+        public void writeTo(Store.Sink sink) {
+            for (LedgerLine line : lines.values()) {
+                sink.put(Table.LEDGER, bytes(line.seq()), Json.bytes(line));
+                sink.put(Table.ORDERS, line.order().getBytes(UTF_8), bytes(line.seq()));
+            }
+            keys.forEach((key, record) -> sink.put(Table.KEYS, key.getBytes(UTF_8), record.toByteArray()));
+            stock.forEach((sku, units) -> sink.put(Table.STOCK, sku.getBytes(UTF_8), units));
+            stockSets.forEach(set -> sink.put(Table.STOCK_LEDGER, bytes(set.seq()), Json.bytes(set)));
+            sink.put(Table.TOTALS, EMPTY, totals);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package larkspur.simulators;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a call. Which fields it must have depends on the operation. */
+record Contents(
+        String order,
+        @Nullable String customer,
+        @Nullable String of,
+        @Nullable Long amount,
+        @Nullable String currency,
+        @Nullable String paymentToken,
+        @Nullable List<String> skus,
+        @Nullable List<Line> lines,
+        @Nullable Map<String, String> shipTo,
+        @Nullable String close) {
+
+    record Line(String sku, int quantity) {}
+
+    /** Checks only what a ledger line needs, so that a call which is wrong in another way still gets one. */
+    static Contents parse(byte[] body) {
+        Contents contents = Json.parse(body, Contents.class);
+        if (!given(contents.order)) {
+            throw new BadInput("order is missing");
+        }
+        return contents;
+    }
+
+    /** The first thing that the operation needs and does not find. */
+    @Nullable
+    String lacks(Operation operation) {
+        return switch (operation) {
+            case AUTHORIZE -> {
+                if (!given(customer)) yield "customer";
+                if (!given(paymentToken)) yield "payment_token";
+                if (skus == null || !skus.stream().allMatch(Contents::given)) yield "skus, a list of strings";
+                yield lacksMoney();
+            }
+            case CAPTURE -> given(of) ? lacksMoney() : "of";
+            case VOID, RELEASE, UNBOOK -> given(of) ? null : "of";
+            case RESERVE -> lacksBasket();
+            case BOOK -> shipTo == null ? "ship_to" : lacksBasket();
+            case LOOKUP -> null;
+        };
+    }
+
+    /** The payment token and the SKUs, which a fault can match. */
+    List<String> tags() {
+        List<String> tags = new ArrayList<>();
+        tags.add(paymentToken);
+        if (skus != null) {
+            tags.addAll(skus);
+        }
+        if (lines != null) {
+            lines.stream().filter(Objects::nonNull).forEach(line -> tags.add(line.sku));
+        }
+        tags.removeIf(Objects::isNull);
+        return tags;
+    }
+
+    private @Nullable String lacksMoney() {
+        if (amount == null || amount < 0) {
+            return "amount, 0 or more";
+        }
+        return given(currency) ? null : "currency";
+    }
+
+    private @Nullable String lacksBasket() {
+        if (lines == null
+                || lines.isEmpty()
+                || !lines.stream().allMatch(line -> line != null && given(line.sku) && line.quantity > 0)) {
+            return "lines, each with a sku and a quantity above 0";
+        }
+        return given(customer) ? null : "customer";
+    }
+
+    private static boolean given(@Nullable String text) {
+        return text != null && !text.isEmpty();
+    }
+}

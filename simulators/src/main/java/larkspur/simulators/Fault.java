@@ -1,0 +1,18 @@
+package larkspur.simulators;
+
+/** A way for a call to go wrong. docs/simulators.md says what each does. */
+enum Fault {
+    REFUSE,
+    HANG,
+    RESET,
+    LOSE_REPLY,
+    LATE,
+    SAVED_ERROR,
+    GARBAGE,
+    SLOW;
+
+    @Override
+    public String toString() {
+        return Json.word(this);
+    }
+}

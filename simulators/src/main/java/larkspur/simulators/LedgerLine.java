@@ -1,0 +1,36 @@
+package larkspur.simulators;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One call, as it is stored and served. docs/simulators.md defines the fields. */
+record LedgerLine(
+        int v,
+        long seq,
+        String order,
+        @JsonInclude @Nullable String key,
+        Operation operation,
+        boolean executed,
+        Result result,
+        @Nullable Instant expiresAt,
+        @Nullable String trackingNumber,
+        @Nullable List<Long> undone,
+        boolean replayed,
+        @Nullable Fault fault,
+        @JsonInclude @Nullable Integer status,
+        Instant receivedAt,
+        Instant executedAt,
+        @JsonInclude @Nullable Instant answeredAt,
+        Contents contents) {
+    static final int VERSION = 1;
+
+    /** A line of the stock ledger. */
+    record StockSet(
+            int v,
+            long seq,
+            String sku,
+            @JsonInclude @Nullable Long units,
+            Instant setAt) {}
+}

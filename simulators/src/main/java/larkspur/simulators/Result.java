@@ -1,0 +1,59 @@
+package larkspur.simulators;
+
+import org.jspecify.annotations.Nullable;
+
+/** How a call ended, in the ledger's words. */
+enum Result {
+    AUTHORIZED(200),
+    DECLINED(200),
+    CAPTURED(200),
+    NO_HOLD(200),
+    VOIDED(200),
+    ALREADY_CAPTURED(200),
+    RESERVED(200),
+    OUT_OF_STOCK(200),
+    RELEASED(200),
+    BOOKED(200),
+    UNDELIVERABLE(200),
+    UNBOOKED(200),
+    NOTHING(200),
+    BLOCKED(200),
+    LOOKED_UP(200),
+    INVALID(400),
+    IN_PROGRESS(409),
+    KEY_REUSED(422),
+    THROTTLED(429),
+    ERROR(500),
+    REFUSED(503),
+    COLLAPSED(503),
+    HUNG(null),
+    RESET(null);
+
+    /** Null if the call gets no answer. */
+    final @Nullable Integer status;
+
+    private final String word = Json.word(this);
+
+    Result(@Nullable Integer status) {
+        this.status = status;
+    }
+
+    boolean isVerdict() {
+        return status != null && status == 200 && this != BLOCKED && this != LOOKED_UP;
+    }
+
+    boolean movesMoneyOrGoods() {
+        return this == AUTHORIZED
+                || this == CAPTURED
+                || this == VOIDED
+                || this == RESERVED
+                || this == RELEASED
+                || this == BOOKED
+                || this == UNBOOKED;
+    }
+
+    @Override
+    public String toString() {
+        return word;
+    }
+}

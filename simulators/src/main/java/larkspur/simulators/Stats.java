@@ -1,0 +1,29 @@
+package larkspur.simulators;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** Counts since the ledger began. */
+final class Stats {
+    @JsonProperty
+    long calls;
+
+    @JsonProperty
+    final Map<Operation, Long> executed = new EnumMap<>(Operation.class);
+
+    @JsonProperty
+    long collapses;
+
+    @JsonProperty
+    final Map<Operation, Long> operations = new EnumMap<>(Operation.class);
+
+    @JsonProperty
+    final Map<Result, Long> results = new EnumMap<>(Result.class);
+
+    void count(LedgerLine line) {
+        executed.merge(line.operation(), line.executed() ? 1L : 0L, Long::sum);
+        operations.merge(line.operation(), 1L, Long::sum);
+        results.merge(line.result(), 1L, Long::sum);
+    }
+}
