@@ -25,10 +25,14 @@ final class Capacity {
     }
 
     boolean isCollapsed() {
-        if (conditions.settings.collapse() == null) {
+        return nowS() < downUntilS;
+    }
+
+    /** Turning off either setting that a collapse needs ends one. */
+    void settingsChanged() {
+        if (conditions.settings.collapse() == null || conditions.settings.capacity() == null) {
             downUntilS = 0;
         }
-        return nowS() < downUntilS;
     }
 
     /** Counts a call as offered, and says whether there is room for it. */

@@ -27,13 +27,15 @@ final class Controls {
     private final Books books;
     private final Conditions conditions;
     private final Keys keys;
+    private final Capacity capacity;
 
-    Controls(Provider provider, InstantSource clock, Books books, Conditions conditions, Keys keys) {
+    Controls(Provider provider, InstantSource clock, Books books, Conditions conditions, Keys keys, Capacity capacity) {
         this.provider = provider;
         this.clock = clock;
         this.books = books;
         this.conditions = conditions;
         this.keys = keys;
+        this.capacity = capacity;
     }
 
     void faults(Exchange exchange) {
@@ -47,6 +49,7 @@ final class Controls {
                     Settings changed = conditions.settings.with(body);
                     keys.forgetOld(clock.instant());
                     conditions.settings = changed;
+                    capacity.settingsChanged();
                 },
                 () -> conditions.settings);
     }

@@ -41,14 +41,21 @@ final class Desk {
     private int callsHeld;
     private long bytesHeld;
 
-    Desk(Loop loop, InstantSource clock, RandomGenerator random, Books books, Conditions conditions, Keys keys) {
+    Desk(
+            Loop loop,
+            InstantSource clock,
+            RandomGenerator random,
+            Books books,
+            Conditions conditions,
+            Keys keys,
+            Capacity capacity) {
         this.loop = loop;
         this.clock = clock;
         this.random = random;
         this.books = books;
         this.conditions = conditions;
         this.keys = keys;
-        this.capacity = new Capacity(loop, conditions, books.stats());
+        this.capacity = capacity;
         this.effects = new Effects(books, keys, conditions, random);
     }
 

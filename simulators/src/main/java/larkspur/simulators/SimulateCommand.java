@@ -26,13 +26,20 @@ public final class SimulateCommand implements Callable<Integer> {
     @Parameters(paramLabel = "payment|warehouse", description = "The provider to stand in for.")
     private String providerName;
 
-    @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Where its ledger, keys and stock are kept.")
+    @Option(
+            names = "--data-dir",
+            required = true,
+            paramLabel = "DIR",
+            description = "Where its ledger, keys and stock are kept.")
     private Path dataDir;
 
     @Option(names = "--port", required = true, description = "The port of its API and its controls.")
     private int port;
 
-    @Option(names = "--listen", defaultValue = "127.0.0.1", paramLabel = "ADDRESS",
+    @Option(
+            names = "--listen",
+            defaultValue = "127.0.0.1",
+            paramLabel = "ADDRESS",
             description = "The address to listen on. The controls need no key. Default: ${DEFAULT-VALUE}.")
     private InetAddress listen;
 
@@ -42,20 +49,28 @@ public final class SimulateCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Provider provider = Fields.named(providerName, List.of(Provider.values()))
-                .orElseThrow(() -> new ParameterException(spec.commandLine(), "Simulate payment or warehouse, not '" + providerName + "'"));
+                .orElseThrow(() -> new ParameterException(
+                        spec.commandLine(), "Simulate payment or warehouse, not '" + providerName + "'"));
         if (port < 0 || port > 65_535) {
             throw new ParameterException(spec.commandLine(), "--port must be from 0 to 65535, not " + port);
         }
         SimulatorServer server;
         try {
-            server = SimulatorServer.start(provider, dataDir, new InetSocketAddress(listen, port), seed == null ? new SplittableRandom() : new SplittableRandom(seed));
+            server = SimulatorServer.start(
+                    provider,
+                    dataDir,
+                    new InetSocketAddress(listen, port),
+                    seed == null ? new SplittableRandom() : new SplittableRandom(seed));
         } catch (IOException failure) {
             spec.commandLine().getErr().println(failure.getMessage());
             return ExitCode.SOFTWARE;
         }
         // Nothing that was answered depends on this. It stops RocksDB's threads before the process unloads their code.
         Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-        spec.commandLine().getOut().println("The " + provider + " simulator listens on " + listen.getHostAddress() + ":" + server.address().getPort());
+        spec.commandLine()
+                .getOut()
+                .println("The " + provider + " simulator listens on " + listen.getHostAddress() + ":"
+                        + server.address().getPort());
         new CountDownLatch(1).await();
         return ExitCode.OK;
     }

@@ -27,8 +27,9 @@ public final class Simulator implements HttpHandler {
         Books books = new Books(provider, store, loop);
         Conditions conditions = new Conditions(random);
         Keys keys = new Keys(books, conditions);
-        Desk desk = new Desk(loop, clock, random, books, conditions, keys);
-        controls = new Controls(provider, clock, books, conditions, keys);
+        Capacity capacity = new Capacity(loop, conditions, books.stats());
+        Desk desk = new Desk(loop, clock, random, books, conditions, keys, capacity);
+        controls = new Controls(provider, clock, books, conditions, keys, capacity);
         for (Operation operation : provider.operations()) {
             routes.put("/v1/" + operation, exchange -> call(desk, operation, exchange));
         }

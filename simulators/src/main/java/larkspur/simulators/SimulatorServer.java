@@ -29,7 +29,8 @@ public final class SimulatorServer implements AutoCloseable {
     }
 
     /** Returns once it serves. Port 0 takes a free one. */
-    public static SimulatorServer start(Provider provider, Path dataDir, InetSocketAddress address, RandomGenerator random) throws IOException {
+    public static SimulatorServer start(
+            Provider provider, Path dataDir, InetSocketAddress address, RandomGenerator random) throws IOException {
         NettyLoop loop = new NettyLoop(provider.toString(), FLUSH_GAP);
         RocksStore store = null;
         try {
@@ -41,7 +42,8 @@ public final class SimulatorServer implements AutoCloseable {
             if (store != null) {
                 store.close();
             }
-            throw new IOException("The " + provider + " simulator can't start in " + dataDir + ": " + failure.getMessage(), failure);
+            throw new IOException(
+                    "The " + provider + " simulator can't start in " + dataDir + ": " + failure.getMessage(), failure);
         }
     }
 

@@ -20,7 +20,8 @@ class FaultsTest {
         "garbage,    200, false, authorized, 1, 500",
         "slow,       200, false, authorized, 1, 200"
     })
-    void eachFaultHasItsAnswerItsEffectAndItsLine(String fault, Integer status, boolean closes, String result, int effects, Integer probeStatus) {
+    void eachFaultHasItsAnswerItsEffectAndItsLine(
+            String fault, Integer status, boolean closes, String result, int effects, Integer probeStatus) {
         payment.faults("{'fault':'" + fault + "'}");
         Rig.Sent call = payment.authorize("a");
         Rig.Sent probe = payment.get("/v1/authorize");
@@ -55,7 +56,9 @@ class FaultsTest {
     @Test
     void garbageIsUnreadableAndRepeatsAreLostToo() {
         payment.faults("{'fault':'garbage'}");
-        assertThat(payment.authorize("a").response.text()).doesNotContain("authorized").doesNotEndWith("}");
+        assertThat(payment.authorize("a").response.text())
+                .doesNotContain("authorized")
+                .doesNotEndWith("}");
         payment.faults("{'fault':'lose_reply'}");
         assertThat(payment.authorize("a").status()).isNull();
         assertThat(payment.column("replayed")).containsExactly("false", "true");
@@ -135,8 +138,13 @@ class FaultsTest {
     @Test
     void hitsItsShareOfItsOperation() {
         payment.faults("{'fault':'refuse','operation':'authorize','share':0.25},{'fault':'hang','share':0}");
-        assertThat(IntStream.range(0, 1000).filter(i -> payment.authorize("a" + i).status() == 503).count()).isBetween(200L, 300L);
-        assertThat(IntStream.range(0, 50).map(i -> payment.capture("c" + i, "a" + i).status())).containsOnly(200);
+        assertThat(IntStream.range(0, 1000)
+                        .filter(i -> payment.authorize("a" + i).status() == 503)
+                        .count())
+                .isBetween(200L, 300L);
+        assertThat(IntStream.range(0, 50)
+                        .map(i -> payment.capture("c" + i, "a" + i).status()))
+                .containsOnly(200);
     }
 
     @ParameterizedTest
@@ -147,7 +155,13 @@ class FaultsTest {
         assertThat(payment.capture("c", "a").status()).isEqualTo(503);
         assertThat(payment.undo("void", "v", "a").status()).isEqualTo(503);
         assertThat(payment.lookup().status()).isEqualTo(503);
-        assertThat(payment.call("authorize", "o2", "b", "'customer':'c','amount':1,'currency':'USD','payment_token':'a_tok_x','skus':['CUP']").status()).isEqualTo(200);
+        assertThat(payment.call(
+                                "authorize",
+                                "o2",
+                                "b",
+                                "'customer':'c','amount':1,'currency':'USD','payment_token':'a_tok_x','skus':['CUP']")
+                        .status())
+                .isEqualTo(200);
         assertThat(payment.call("lookup", "o2", null, "").status()).isEqualTo(200);
         assertThat(payment.get("/v1/authorize").status()).isEqualTo(200);
     }

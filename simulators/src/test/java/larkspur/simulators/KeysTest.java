@@ -16,7 +16,10 @@ class KeysTest {
     void repeatsTheAnswerHoweverTheCallIsSpelled() {
         Rig.Sent first = payment.authorize("a");
         payment.pass(5);
-        Rig.Sent second = payment.send("POST", "/v1/authorize", "\"a\"",
+        Rig.Sent second = payment.send(
+                "POST",
+                "/v1/authorize",
+                "\"a\"",
                 "{ 'skus':['TEAPOT-1'], 'payment_token':'tok_1', 'currency':'USD', 'amount':3998, 'customer':'c1', 'order':'o1' }");
         assertThat(second.body()).isEqualTo(first.body());
         assertThat(List.of(first.replayed(), second.replayed())).containsExactly(false, true);

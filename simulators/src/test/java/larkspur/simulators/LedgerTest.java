@@ -35,8 +35,11 @@ class LedgerTest {
     void servesALongLedgerInOrderAndOneOrderAlone() {
         assertThat(payment.ledger()).isEmpty();
         IntStream.range(0, 1000).forEach(i -> payment.authorize("o " + i % 500, "k" + i, "tok_1"));
-        assertThat(payment.column("seq")).isEqualTo(IntStream.rangeClosed(1, 1000).mapToObj(String::valueOf).toList());
-        assertThat(payment.get("/sim/ledger?order=o%207").lines()).containsExactly(payment.ledger().get(7), payment.ledger().get(507));
+        assertThat(payment.column("seq"))
+                .isEqualTo(
+                        IntStream.rangeClosed(1, 1000).mapToObj(String::valueOf).toList());
+        assertThat(payment.get("/sim/ledger?order=o%207").lines())
+                .containsExactly(payment.ledger().get(7), payment.ledger().get(507));
         assertThat(payment.get("/sim/ledger?order=unknown").lines()).isEmpty();
         assertThat(payment.get("/sim/ledger?ordr=1").status()).isEqualTo(400);
     }
@@ -71,7 +74,8 @@ class LedgerTest {
     void refusesDataThatItCannotRead() {
         Store store = new MemoryStore();
         new Rig(Provider.PAYMENT, store, 1).authorize("a");
-        assertThatThrownBy(() -> new Rig(Provider.WAREHOUSE, store, 1)).hasMessageContaining("belongs to a payment simulator");
+        assertThatThrownBy(() -> new Rig(Provider.WAREHOUSE, store, 1))
+                .hasMessageContaining("belongs to a payment simulator");
         store.write(sink -> sink.put(Store.Table.TOTALS, new byte[0], "{\"format\":2}".getBytes(UTF_8)), () -> {});
         assertThatThrownBy(() -> new Rig(Provider.PAYMENT, store, 1)).hasMessageContaining("format 2");
     }

@@ -9,7 +9,8 @@ class PaymentTest {
 
     @Test
     void authorizesAndCaptures() {
-        assertThat(payment.authorize("a").body()).isEqualTo(Rig.json("{'result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z'}"));
+        assertThat(payment.authorize("a").body())
+                .isEqualTo(Rig.json("{'result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z'}"));
         assertThat(payment.capture("c", "a").result()).isEqualTo("captured");
         assertThat(payment.undo("void", "v", "a").result()).isEqualTo("already_captured");
         assertThat(payment.column("executed")).containsExactly("true", "true", "false");
@@ -78,7 +79,9 @@ class PaymentTest {
     void namesWhatIsWrongWithACall() {
         assertThat(payment.authorize(null).detail()).contains("Idempotency-Key");
         assertThat(payment.authorize("k".repeat(256)).detail()).contains("255");
-        assertThat(payment.call("capture", "o1", "k", "'of':'a','currency':'USD'").detail()).contains("amount");
+        assertThat(payment.call("capture", "o1", "k", "'of':'a','currency':'USD'")
+                        .detail())
+                .contains("amount");
         assertThat(payment.call("capture", "o1", "k", "'amount':1.5").detail()).isEqualTo("amount has the wrong type");
         assertThat(payment.send("POST", "/v1/void", "k", "{'of':'a'}").detail()).isEqualTo("order is missing");
         assertThat(payment.send("POST", "/v1/void", "k", "{'of'").detail()).contains("not JSON");
@@ -91,6 +94,8 @@ class PaymentTest {
     @Test
     void keepsOddTextAsItCame() {
         payment.authorize("o\\n\\ud800 é", "a", "tok_\\udc00😀");
-        assertThat(payment.ledger()).singleElement().satisfies(line -> assertThat(line.get("order").asString()).isEqualTo("o\n" + (char) 0xd800 + " é"));
+        assertThat(payment.ledger())
+                .singleElement()
+                .satisfies(line -> assertThat(line.get("order").asString()).isEqualTo("o\n" + (char) 0xd800 + " é"));
     }
 }

@@ -27,7 +27,8 @@ import picocli.CommandLine;
 class ProcessTest {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-    private final HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final HttpClient client =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @TempDir
     private Path directory;
@@ -57,7 +58,8 @@ class ProcessTest {
         }
         process.destroyForcibly().waitFor();
         start();
-        assertThat(reserve("k299", PATIENCE).headers().firstValue("idempotent-replayed")).contains("true");
+        assertThat(reserve("k299", PATIENCE).headers().firstValue("idempotent-replayed"))
+                .contains("true");
         assertThat(reserve("closed", PATIENCE).body()).contains("blocked");
         process.destroy();
         assertThat(process.waitFor()).isEqualTo(143);
@@ -70,7 +72,9 @@ class ProcessTest {
     void faultsReachTheSocket() throws Exception {
         start();
         send("PUT", "/sim/faults", "[{'fault':'reset'}]");
-        assertThatThrownBy(() -> reserve("a", PATIENCE)).isInstanceOf(IOException.class).isNotInstanceOf(HttpTimeoutException.class);
+        assertThatThrownBy(() -> reserve("a", PATIENCE))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(HttpTimeoutException.class);
         send("PUT", "/sim/faults", "[{'fault':'late'}]");
         assertThatThrownBy(() -> reserve("a", Duration.ofSeconds(2))).isInstanceOf(HttpTimeoutException.class);
         while (!send("GET", "/sim/ledger", "").contains("\"executed\":true")) {
@@ -85,7 +89,8 @@ class ProcessTest {
         assertThatThrownBy(() -> serve(file, any)).hasMessageContaining("not a folder");
         try (SimulatorServer first = serve(directory.resolve("a"), any)) {
             assertThatThrownBy(() -> serve(directory.resolve("a"), any)).hasMessageContaining("lock");
-            assertThatThrownBy(() -> serve(directory.resolve("b"), first.address())).hasMessageContaining(":" + first.address().getPort());
+            assertThatThrownBy(() -> serve(directory.resolve("b"), first.address()))
+                    .hasMessageContaining(":" + first.address().getPort());
         }
     }
 
@@ -97,8 +102,14 @@ class ProcessTest {
         process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Djava.io.tmpdir=" + directory,
-                        "-cp", System.getProperty("java.class.path"), ProcessTest.class.getName(),
-                        "warehouse", "--data-dir", directory.resolve("data").toString(), "--port", "0")
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ProcessTest.class.getName(),
+                        "warehouse",
+                        "--data-dir",
+                        directory.resolve("data").toString(),
+                        "--port",
+                        "0")
                 .redirectError(directory.resolve("stderr").toFile())
                 .start();
         String greeting = process.inputReader(UTF_8).readLine();
@@ -107,17 +118,21 @@ class ProcessTest {
     }
 
     private HttpResponse<String> reserve(String key, Duration timeout) throws IOException, InterruptedException {
-        HttpRequest.Builder request = request("POST", "/v1/reserve", "{'order':'o1','customer':'c1','lines':[{'sku':'A','quantity':1}]}");
-        return client.send(request.header("Idempotency-Key", key).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());
+        HttpRequest.Builder request =
+                request("POST", "/v1/reserve", "{'order':'o1','customer':'c1','lines':[{'sku':'A','quantity':1}]}");
+        return client.send(
+                request.header("Idempotency-Key", key).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());
     }
 
     private String send(String method, String target, String body) throws IOException, InterruptedException {
-        HttpResponse<String> response = client.send(request(method, target, body).build(), HttpResponse.BodyHandlers.ofString());
+        HttpResponse<String> response =
+                client.send(request(method, target, body).build(), HttpResponse.BodyHandlers.ofString());
         assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
         return response.body();
     }
 
     private HttpRequest.Builder request(String method, String target, String body) {
-        return HttpRequest.newBuilder(URI.create(url + target)).method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
+        return HttpRequest.newBuilder(URI.create(url + target))
+                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')));
     }
 }

@@ -36,7 +36,12 @@ final class Rig {
     }
 
     void restart() {
-        simulator = new Simulator(provider, store, simulation.loop(), () -> START.plusNanos(simulation.loop().nanoTime()), simulation.newRandom());
+        simulator = new Simulator(
+                provider,
+                store,
+                simulation.loop(),
+                () -> START.plusNanos(simulation.loop().nanoTime()),
+                simulation.newRandom());
     }
 
     void pass(double seconds) {
@@ -46,7 +51,8 @@ final class Rig {
     /** Returns when all that takes no time has happened. */
     Sent send(String method, String target, String key, String body) {
         Headers headers = key == null ? Headers.NONE : Headers.of("idempotency-key", key);
-        Sent sent = new Sent(HttpRequest.of(method, target, headers, body.replace('\'', '"').getBytes(UTF_8)));
+        Sent sent = new Sent(
+                HttpRequest.of(method, target, headers, body.replace('\'', '"').getBytes(UTF_8)));
         simulator.handle(sent);
         simulation.runFor(Duration.ZERO);
         return sent;
@@ -70,7 +76,8 @@ final class Rig {
     }
 
     Sent call(String operation, String order, String key, String rest) {
-        return send("POST", "/v1/" + operation, key, "{'order':'" + order + "'" + (rest.isEmpty() ? "" : ",") + rest + "}");
+        return send(
+                "POST", "/v1/" + operation, key, "{'order':'" + order + "'" + (rest.isEmpty() ? "" : ",") + rest + "}");
     }
 
     Sent authorize(String key) {
@@ -78,7 +85,11 @@ final class Rig {
     }
 
     Sent authorize(String order, String key, String token) {
-        return call("authorize", order, key, "'customer':'c1','amount':3998,'currency':'USD','payment_token':'" + token + "','skus':['TEAPOT-1']");
+        return call(
+                "authorize",
+                order,
+                key,
+                "'customer':'c1','amount':3998,'currency':'USD','payment_token':'" + token + "','skus':['TEAPOT-1']");
     }
 
     Sent capture(String key, String of) {
@@ -103,12 +114,15 @@ final class Rig {
 
     /** One field of every ledger line. */
     List<String> column(String field) {
-        return ledger().stream().map(line -> line.path(field).toString().replace("\"", "")).toList();
+        return ledger().stream()
+                .map(line -> line.path(field).toString().replace("\"", ""))
+                .toList();
     }
 
     long executed(String operation) {
         return ledger().stream()
-                .filter(line -> line.get("operation").asString().equals(operation) && line.get("executed").asBoolean())
+                .filter(line -> line.get("operation").asString().equals(operation)
+                        && line.get("executed").asBoolean())
                 .count();
     }
 
@@ -153,7 +167,11 @@ final class Rig {
         }
 
         List<String> verdicts() {
-            return body().get("verdicts").valueStream().map(verdict -> verdict.get("key").asString() + " " + verdict.get("result").asString()).toList();
+            return body().get("verdicts")
+                    .valueStream()
+                    .map(verdict -> verdict.get("key").asString() + " "
+                            + verdict.get("result").asString())
+                    .toList();
         }
 
         List<JsonNode> lines() {

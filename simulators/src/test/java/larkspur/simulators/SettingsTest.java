@@ -27,7 +27,8 @@ class SettingsTest {
         List<Long> millis = new ArrayList<>();
         for (JsonNode line : payment.ledger()) {
             assertThat(time(line, "executed_at")).isBetween(time(line, "received_at"), time(line, "answered_at"));
-            millis.add(Duration.between(time(line, "received_at"), time(line, "answered_at")).toMillis());
+            millis.add(Duration.between(time(line, "received_at"), time(line, "answered_at"))
+                    .toMillis());
         }
         millis.sort(null);
         assertThat(millis.get(5000)).isBetween(380L, 420L);
@@ -40,7 +41,10 @@ class SettingsTest {
         payment.authorize("earlier");
         payment.settings("'capacity':100");
         assertThat(offer(100, 5)).containsOnly(200);
-        assertThat(offer(300, 10)).containsOnly(200, 429).filteredOn(status -> status == 200).hasSizeBetween(995, 1030);
+        assertThat(offer(300, 10))
+                .containsOnly(200, 429)
+                .filteredOn(status -> status == 200)
+                .hasSizeBetween(995, 1030);
         payment.authorize("one more");
         assertThat(payment.authorize("earlier").status()).isEqualTo(429);
         assertThat(payment.get("/v1/authorize").status()).isEqualTo(200);
@@ -101,7 +105,7 @@ class SettingsTest {
             settings | {'latency_ms':{'authorize':400}}                | authorize must be a JSON object
             settings | {'latency_ms':{'void':{'p50':9,'p99':2}}}       | p99 in void must be a number from 9
             settings | {'capacity':5} {}                               | one JSON value
-            settings | ""                                              | settings must be a JSON object
+            settings | ""                                              | the body is empty
             faults   | {'fault':'hang'}                                | must be a list
             faults   | [{'fault':'hang'},{'fault':'explode'}]          | fault in rule 2 must be one of [refuse, hang
             faults   | [{}]                                            | is missing

@@ -14,7 +14,8 @@ class WarehouseTest {
         assertThat(reserve("r1", line("A", 1), line("B", 1))).isEqualTo("out_of_stock");
         assertThat(reserve("r2", line("A", 2), line("A", 2))).isEqualTo("out_of_stock");
         assertThat(units("A")).isEqualTo("3");
-        assertThat(reserve("r3", line("A", 2), line("UNLIMITED", 1_000_000), line("A", 1))).isEqualTo("reserved");
+        assertThat(reserve("r3", line("A", 2), line("UNLIMITED", 1_000_000), line("A", 1)))
+                .isEqualTo("reserved");
         assertThat(units("A")).isEqualTo("0");
         assertThat(units("UNLIMITED")).isEqualTo("null");
     }
@@ -35,7 +36,8 @@ class WarehouseTest {
     void booksAndUnbooks() {
         String tracking = book("b", "12345").body().get("tracking_number").asString();
         assertThat(book("b", "12345").body().get("tracking_number").asString()).isEqualTo(tracking);
-        assertThat(book("again", "12345").body().get("tracking_number").asString()).isNotEqualTo(tracking);
+        assertThat(book("again", "12345").body().get("tracking_number").asString())
+                .isNotEqualTo(tracking);
         assertThat(book("far", "00000").result()).isEqualTo("undeliverable");
         assertThat(warehouse.undo("release", "u0", "b").result()).isEqualTo("nothing");
         assertThat(warehouse.undo("unbook", "u1", "b").result()).isEqualTo("unbooked");
@@ -49,9 +51,11 @@ class WarehouseTest {
         reserve("r", line("tea pot+1", 1));
         warehouse.put("/sim/stock/tea%20pot+1", "{'units':null}");
         assertThat(warehouse.column("seq")).containsExactly("2");
-        assertThat(warehouse.get("/sim/stock-ledger").lines()).containsExactly(
-                Rig.json("{'v':1,'seq':1,'sku':'tea pot+1','units':1,'set_at':'2027-01-05T09:30:00.000000Z'}"),
-                Rig.json("{'v':1,'seq':3,'sku':'tea pot+1','units':null,'set_at':'2027-01-05T09:30:00.000000Z'}"));
+        assertThat(warehouse.get("/sim/stock-ledger").lines())
+                .containsExactly(
+                        Rig.json("{'v':1,'seq':1,'sku':'tea pot+1','units':1,'set_at':'2027-01-05T09:30:00.000000Z'}"),
+                        Rig.json(
+                                "{'v':1,'seq':3,'sku':'tea pot+1','units':null,'set_at':'2027-01-05T09:30:00.000000Z'}"));
     }
 
     @Test
@@ -79,16 +83,26 @@ class WarehouseTest {
     void refusesLinesThatWouldAddStock() {
         warehouse.faults("{'fault':'refuse','match':'Z'}");
         for (String lines : new String[] {line("A", -1), "null", "{'quantity':1}", "{'sku':'A'}", ""}) {
-            assertThat(warehouse.call("reserve", "o1", "r", "'customer':'c1','lines':[" + lines + "]").status()).as(lines).isEqualTo(400);
+            assertThat(warehouse
+                            .call("reserve", "o1", "r", "'customer':'c1','lines':[" + lines + "]")
+                            .status())
+                    .as(lines)
+                    .isEqualTo(400);
         }
     }
 
     private String reserve(String key, String... lines) {
-        return warehouse.call("reserve", "o1", key, "'customer':'c1','lines':[" + String.join(",", lines) + "]").result();
+        return warehouse
+                .call("reserve", "o1", key, "'customer':'c1','lines':[" + String.join(",", lines) + "]")
+                .result();
     }
 
     private Rig.Sent book(String key, String postalCode) {
-        return warehouse.call("book", "o1", key, "'customer':'c1','lines':[" + line("A", 1) + "],'ship_to':{'postal_code':'" + postalCode + "'}");
+        return warehouse.call(
+                "book",
+                "o1",
+                key,
+                "'customer':'c1','lines':[" + line("A", 1) + "],'ship_to':{'postal_code':'" + postalCode + "'}");
     }
 
     private static String line(String sku, int quantity) {
