@@ -208,6 +208,7 @@
               <ignoreProjectDependencies>true</ignoreProjectDependencies>
               <importPaths>
                 <importPath>${maven.multiModuleProjectDirectory}/events/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/rules/src/main/protobuf</importPath>
               </importPaths>
             </configuration>
             <executions>

@@ -14,5 +14,10 @@
       <artifactId>rules</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>platform</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,50 @@
+package larkspur.events;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Replayed;
+import larkspur.events.v1.Step;
+
+/** What goes with each step. */
+public final class Steps {
+    private Steps() {}
+
+    /** The service that does the step. Intake does the last, which is to record the outcome. */
+    public static String service(Step step) {
+        return switch (step) {
+            case PAYMENT -> "payment";
+            case STOCK -> "stock";
+            case SHIPPING -> "shipping";
+            case DONE, UNRECOGNIZED -> "intake";
+        };
+    }
+
+    /** The event by which intake replays the step's parked work. */
+    public static KindCase replayedKind(Step step) {
+        return switch (step) {
+            case PAYMENT -> KindCase.PAYMENT_REPLAYED;
+            case STOCK -> KindCase.STOCK_REPLAYED;
+            case SHIPPING -> KindCase.SHIPPING_REPLAYED;
+            case DONE, UNRECOGNIZED -> throw new IllegalArgumentException("intake sends itself no events");
+        };
+    }
+
+    public static Event.Builder replayed(Step step, Replayed replayed) {
+        return Event.newBuilder().setField(replayedField(step), replayed);
+    }
+
+    public static Replayed replayedIn(Step step, Event event) {
+        return (Replayed) event.getField(replayedField(step));
+    }
+
+    private static FieldDescriptor replayedField(Step step) {
+        return Event.getDescriptor().findFieldByNumber(replayedKind(step).getNumber());
+    }
+
+    /** Why an order waits when the step's provider doesn't answer. */
+    public static Reason unavailable(Step step) {
+        return step == Step.PAYMENT ? Reason.PAYMENT_UNAVAILABLE : Reason.WAREHOUSE_UNAVAILABLE;
+    }
+}

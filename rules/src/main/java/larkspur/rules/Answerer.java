@@ -1,0 +1,19 @@
+package larkspur.rules;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+
+/** A service that answers requests from outside. A reply leaves only once all that it read and wrote is committed and current. */
+public interface Answerer<Q extends MessageLite, R extends MessageLite> extends Service {
+    R answer(Transaction tx, Q request);
+
+    /** Whether a request that may have been served can be sent again and get a true answer. */
+    boolean isRepeatable(Q request);
+
+    /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
+    boolean isSheddable(Q request);
+
+    Parser<Q> requests();
+
+    Parser<R> replies();
+}

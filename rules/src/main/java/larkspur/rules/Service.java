@@ -1,0 +1,34 @@
+package larkspur.rules;
+
+import java.util.Set;
+import larkspur.rules.v1.Envelope;
+
+/**
+ * One service's rules: plain functions from a transaction and an input to effects. They do no I/O and keep no state but
+ * rows, so one instance serves every shard. If a method throws, its transaction has no effect.
+ */
+public interface Service {
+    /** Also names its stores, so it never changes. */
+    String name();
+
+    /** The types of event that it may publish. It never learns who reacts to them. */
+    Set<Integer> publishes();
+
+    Set<Integer> reactsTo();
+
+    /**
+     * Handles an event, exactly once. One sender's events come in order, except that one which fails is tried again behind
+     * those that follow it, and then parked.
+     *
+     * @throws UnreadableException to have the event parked at once
+     */
+    void onEvent(Transaction tx, Envelope event);
+
+    /** An event has been parked. It stays until {@link Transaction#takeParked}. */
+    void onParked(Transaction tx, Envelope event, String error);
+
+    /** Does a bounded piece of background work, several times a second. Returns true to be called again sooner. */
+    default boolean upkeep(Transaction tx) {
+        return false;
+    }
+}

@@ -1,0 +1,38 @@
+package larkspur.rules;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Envelope;
+
+/**
+ * One local transaction on a service's store. Its rows, events and calls commit together with the inbox mark or not at all,
+ * and nothing leaves the node before they have. Scans don't see its own writes, and ranges are deleted last.
+ */
+public interface Transaction extends Rows {
+    void publish(Envelope event);
+
+    /** Records the intent to call the service's provider. */
+    void call(Call call);
+
+    /** The subject's parked events, oldest first. */
+    List<Envelope> parked(ByteString subject);
+
+    /** Removes and returns them. */
+    List<Envelope> takeParked(ByteString subject);
+
+    /** Hands an event to this service again, in a transaction of its own that commits with this one. */
+    void redeliver(Envelope event);
+
+    /** Holds back the reply to a request that may wait, and asks again when this row changes. */
+    void awaitChange(ByteString key);
+
+    /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
+    long wallMillis();
+
+    /** How long the store has had a leader. It never runs fast, and slips back a few seconds at most when the leader changes. */
+    long elapsedMillis();
+
+    RandomGenerator random();
+}
