@@ -1,0 +1,125 @@
+package larkspur.intake;
+
+import com.google.protobuf.ByteString;
+import larkspur.events.OrderRef;
+import larkspur.events.Steps;
+import larkspur.events.v1.OutageTicked;
+import larkspur.events.v1.Step;
+import larkspur.events.v1.StepDelayed;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRowOrBuilder;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Backoff;
+import larkspur.rules.Bytes;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.OutageClock;
+
+/**
+ * Derives a waiting order's attempt, next attempt, reason and version. An order keeps the reading of its step's outage
+ * clock from its last change, and has been failing for as long as that clock has run since. So millions of orders wait
+ * without a write, and since the clock is committed and only runs forward, so does what readers see.
+ */
+final class Attempts {
+    private static final Table<OutageClock> CLOCKS = new Table<>('c', OutageClock.getDefaultInstance());
+
+    private Attempts() {}
+
+    static void tick(Transaction tx, OutageTicked tick) {
+        OutageClock now = tick.getClock();
+        OutageClock known = clock(tx, tick.getStep());
+        if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
+            CLOCKS.put(tx, keyOf(tick.getStep()), now);
+        }
+    }
+
+    static boolean isDown(Transaction tx, Step step) {
+        return clock(tx, step).getDown();
+    }
+
+    static void show(Transaction tx, OrderRef ref, OrderRow row, Order.Builder view) {
+        OrderRowOrBuilder now = row;
+        if (isBehind(tx, row)) {
+            OrderRow.Builder settled = row.toBuilder();
+            settle(tx, ref, settled);
+            now = settled;
+        }
+        OrderRow.Open open = now.getOpen();
+        view.setVersion(now.getVersion())
+                .setReason(now.getReason())
+                .setNextAttemptAt(open.getNextAttemptAt())
+                .setAttempt(
+                        open.getFailingMillis() == 0 ? 1 : Backoff.of(ref.key()).attemptAt(open.getFailingMillis()));
+    }
+
+    /** Writes into the row what readers may already have derived from it. */
+    static void settle(Transaction tx, OrderRef ref, OrderRow.Builder row) {
+        if (!isBehind(tx, row)) {
+            return;
+        }
+        OutageClock clock = clock(tx, row.getStep());
+        OrderRow.Open open = row.getOpen();
+        Backoff backoff = Backoff.of(ref.key());
+        long failing = open.getFailingMillis() + clock.getDownMillis() - open.getOutageMillis();
+        long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(open.getFailingMillis());
+        row.setVersion(row.getVersion() + rounds + clock.getChanges() - open.getOutageChanges())
+                .setReason(Steps.unavailable(row.getStep()))
+                .setOpen(open.toBuilder()
+                        .setFailingMillis(failing)
+                        .setOutageMillis(clock.getDownMillis())
+                        .setOutageChanges(clock.getChanges())
+                        .setNextAttemptAt(
+                                clock.getDown()
+                                        ? clock.getOrigin()
+                                                + clock.getDownMillis()
+                                                + backoff.nextAttemptAt(failing)
+                                                - failing
+                                        : 0));
+    }
+
+    /** The order has entered a step or a replay, and is at its first attempt. */
+    static void restart(Transaction tx, OrderRow.Builder row) {
+        OutageClock clock = clock(tx, row.getStep());
+        row.clearReason()
+                .setOpen(row.getOpen().toBuilder()
+                        .clearFailingMillis()
+                        .clearNextAttemptAt()
+                        .setOutageMillis(clock.getDownMillis())
+                        .setOutageChanges(clock.getChanges()));
+    }
+
+    /** The order's own call has failed. */
+    static void delay(OrderRow.Builder row, StepDelayed delay) {
+        row.setReason(Steps.unavailable(row.getStep()))
+                .setOpen(row.getOpen().toBuilder()
+                        .setFailingMillis(Math.max(row.getOpen().getFailingMillis(), delay.getFailingMillis()))
+                        .setNextAttemptAt(delay.getNextAttemptAt()));
+    }
+
+    static void awaitChange(Transaction tx, OrderRow row) {
+        if (isMoving(row)) {
+            tx.awaitChange(CLOCKS.locate(keyOf(row.getStep())));
+        }
+    }
+
+    static boolean isMoving(OrderRowOrBuilder row) {
+        return row.getStatus() == Status.PENDING || row.getStatus() == Status.REPLAYING;
+    }
+
+    private static boolean isBehind(Transaction tx, OrderRowOrBuilder row) {
+        if (!isMoving(row)) {
+            return false;
+        }
+        OutageClock clock = clock(tx, row.getStep());
+        return clock.getDown() || clock.getChanges() != row.getOpen().getOutageChanges();
+    }
+
+    private static OutageClock clock(Transaction tx, Step step) {
+        return CLOCKS.getOrEmpty(tx, keyOf(step));
+    }
+
+    private static ByteString keyOf(Step step) {
+        return Bytes.ofByte(step.getNumber());
+    }
+}

@@ -1,0 +1,132 @@
+package larkspur.intake;
+
+import com.google.protobuf.ByteString;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Totals;
+import larkspur.intake.v1.Verb;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+
+/** Counts a shard's unfinished orders, and holds them to its share of the backlog limit. */
+final class Backlogs {
+    private static final Table<Totals> TOTALS = new Table<>('t', Totals.getDefaultInstance());
+    /** A job has at most this many orders on their way in a shard, so that new orders never queue behind a million. */
+    private static final int JOB_WINDOW = 4096;
+
+    private enum Tally {
+        PENDING,
+        REPLAYING,
+        STUCK_AT_PAYMENT,
+        STUCK_AT_STOCK,
+        STUCK_AT_SHIPPING,
+        FINISHING,
+        FINISHED
+    }
+
+    private final long limit;
+
+    Backlogs(long limit) {
+        this.limit = limit;
+    }
+
+    /** Stuck orders count only while their provider is down. Captures and releases that are owed have a bound of their own. */
+    boolean isFull(Transaction tx) {
+        Totals totals = totals(tx);
+        long unsettled = moving(totals)
+                + whileDown(tx, Step.PAYMENT, totals.getStuckAtPayment())
+                + whileDown(tx, Step.STOCK, totals.getStuckAtStock())
+                + whileDown(tx, Step.SHIPPING, totals.getStuckAtShipping());
+        return unsettled >= limit || totals.getFinishing() >= limit;
+    }
+
+    /** How many more orders a job may set moving now. It leaves half of the limit to new orders. */
+    long roomForJob(Transaction tx, Verb verb) {
+        Totals totals = totals(tx);
+        long half = Math.ceilDiv(limit, 2);
+        return verb == Verb.REPLAY
+                ? Math.min(JOB_WINDOW - totals.getReplaying(), half - Math.max(moving(totals), totals.getFinishing()))
+                : Math.min(JOB_WINDOW * 4L, half) - totals.getFinishing();
+    }
+
+    Backlog.Builder report(Transaction tx) {
+        Totals totals = totals(tx);
+        long stuck = totals.getStuckAtPayment() + totals.getStuckAtStock() + totals.getStuckAtShipping();
+        return Backlog.newBuilder()
+                .setMoving(moving(totals))
+                .setStuck(stuck)
+                .setFinishing(totals.getFinishing())
+                .setLimit(limit)
+                .setAccepted(totals.getAccepted())
+                .setSettled(totals.getAccepted() - moving(totals) - stuck)
+                .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance()));
+    }
+
+    /** Counts a new pending order, and returns its stamp. */
+    static long countAccepted(Transaction tx) {
+        Totals totals = totals(tx);
+        long stamp = Stamps.next(totals.getLastStamp(), tx.wallMillis(), tx.random());
+        Totals.Builder next = totals.toBuilder().setLastStamp(stamp).setAccepted(totals.getAccepted() + 1);
+        TOTALS.put(tx, ByteString.EMPTY, add(next, Tally.PENDING, 1).build());
+        return stamp;
+    }
+
+    static void recount(Transaction tx, OrderRow before, OrderRow after) {
+        Tally from = tally(before);
+        Tally to = tally(after);
+        if (from != to) {
+            TOTALS.put(
+                    tx,
+                    ByteString.EMPTY,
+                    add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
+        }
+    }
+
+    private static Tally tally(OrderRow row) {
+        return switch (row.getStatus()) {
+            case PENDING -> Tally.PENDING;
+            case REPLAYING -> Tally.REPLAYING;
+            case STUCK ->
+                switch (row.getStep()) {
+                    case PAYMENT -> Tally.STUCK_AT_PAYMENT;
+                    case STOCK -> Tally.STUCK_AT_STOCK;
+                    case SHIPPING, DONE, UNRECOGNIZED -> Tally.STUCK_AT_SHIPPING;
+                };
+            case CONFIRMED -> finishing(row, row.getCharge() == Charge.CHARGING);
+            case REJECTED, CANCELLED, UNRECOGNIZED -> finishing(row, row.getHold() != Hold.NONE);
+        };
+    }
+
+    /** What waits for an operator is not on its way. */
+    private static Tally finishing(OrderRow row, boolean owed) {
+        return owed && row.getLettersCount() == 0 ? Tally.FINISHING : Tally.FINISHED;
+    }
+
+    private static Totals.Builder add(Totals.Builder totals, Tally tally, int delta) {
+        return switch (tally) {
+            case PENDING -> totals.setPending(totals.getPending() + delta);
+            case REPLAYING -> totals.setReplaying(totals.getReplaying() + delta);
+            case STUCK_AT_PAYMENT -> totals.setStuckAtPayment(totals.getStuckAtPayment() + delta);
+            case STUCK_AT_STOCK -> totals.setStuckAtStock(totals.getStuckAtStock() + delta);
+            case STUCK_AT_SHIPPING -> totals.setStuckAtShipping(totals.getStuckAtShipping() + delta);
+            case FINISHING -> totals.setFinishing(totals.getFinishing() + delta);
+            case FINISHED -> totals;
+        };
+    }
+
+    private static long whileDown(Transaction tx, Step step, long stuck) {
+        return stuck > 0 && Attempts.isDown(tx, step) ? stuck : 0;
+    }
+
+    private static long moving(Totals totals) {
+        return totals.getPending() + totals.getReplaying();
+    }
+
+    private static Totals totals(Transaction tx) {
+        return TOTALS.getOrEmpty(tx, ByteString.EMPTY);
+    }
+}

@@ -1,0 +1,133 @@
+package larkspur.intake;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Job;
+import larkspur.intake.v1.JobBook;
+import larkspur.intake.v1.Jobs;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Verb;
+import larkspur.rules.Bytes;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+
+/**
+ * A shard's part of replaying or cancelling many orders. A job's cursor commits with the orders that it has passed, so any
+ * leader carries on where the last one stopped, and no order is taken twice.
+ */
+final class BulkJobs {
+    private static final Table<JobBook> BOOK = new Table<>('j', JobBook.getDefaultInstance());
+    private static final int KEPT = 100;
+    private static final int ORDERS_AT_A_TIME = 200;
+
+    private final Backlogs backlogs;
+
+    BulkJobs(Backlogs backlogs) {
+        this.backlogs = backlogs;
+    }
+
+    static Reply.Builder start(Transaction tx, StartJob spec) {
+        JobBook.Builder book = book(tx).toBuilder();
+        if (indexOf(book, spec.getId()).isEmpty()) {
+            if (book.getEntriesCount() >= KEPT) {
+                IntStream.range(0, book.getEntriesCount())
+                        .filter(index -> !isRunning(book.getEntries(index)))
+                        .findFirst()
+                        .ifPresent(book::removeEntries);
+            }
+            long matched = DeadLetters.count(tx, spec.getFilter());
+            book.addEntriesBuilder()
+                    .setJob(Job.newBuilder()
+                            .setSpec(spec)
+                            .setStartedAt(tx.wallMillis())
+                            .setMatched(matched)
+                            .setState(matched == 0 ? Job.State.FINISHED : Job.State.RUNNING));
+            BOOK.put(tx, ByteString.EMPTY, book.build());
+            ActionLog.record(tx, Action.newBuilder().setVerb(spec.getVerb()).setJob(spec));
+        }
+        return read(tx, spec.getId());
+    }
+
+    static Reply.Builder stop(Transaction tx, String id) {
+        JobBook.Builder book = book(tx).toBuilder();
+        OptionalInt index = indexOf(book, id);
+        if (index.isPresent() && isRunning(book.getEntries(index.getAsInt()))) {
+            Job.Builder job =
+                    book.getEntriesBuilder(index.getAsInt()).getJobBuilder().setState(Job.State.STOPPED);
+            BOOK.put(tx, ByteString.EMPTY, book.build());
+            ActionLog.record(tx, Action.newBuilder().setVerb(Verb.STOP).setJob(job.getSpec()));
+        }
+        return read(tx, id);
+    }
+
+    static Reply.Builder read(Transaction tx, String id) {
+        List<Job> jobs = book(tx).getEntriesList().reversed().stream()
+                .map(JobBook.Entry::getJob)
+                .filter(job -> id.isEmpty() || job.getSpec().getId().equals(id))
+                .toList();
+        return jobs.isEmpty() && !id.isEmpty()
+                ? Storefront.refuse(Refusal.NOT_FOUND)
+                : Reply.newBuilder().setJobs(Jobs.newBuilder().addAllJobs(jobs));
+    }
+
+    /** Takes the oldest job that has room a little further. Returns whether there was one. */
+    boolean advance(Transaction tx) {
+        JobBook book = book(tx);
+        for (int index = 0; index < book.getEntriesCount(); index++) {
+            JobBook.Entry entry = book.getEntries(index);
+            long room = isRunning(entry)
+                    ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb())
+                    : 0;
+            if (room > 0) {
+                JobBook.Entry next = advance(tx, entry, (int) Math.min(room, ORDERS_AT_A_TIME));
+                BOOK.put(
+                        tx,
+                        ByteString.EMPTY,
+                        book.toBuilder().setEntries(index, next).build());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static JobBook.Entry advance(Transaction tx, JobBook.Entry entry, int limit) {
+        JobBook.Entry.Builder next = entry.toBuilder();
+        Job.Builder job = next.getJobBuilder();
+        List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit);
+        for (DeadLetters.Filed letter : letters) {
+            if (Interventions.apply(job.getSpec().getVerb(), StoredOrder.get(tx, letter.order()))
+                    .isEmpty()) {
+                job.setDone(job.getDone() + 1);
+            } else {
+                job.setRefused(job.getRefused() + 1);
+            }
+            next.setCursor(Bytes.next(letter.key()));
+        }
+        // Letters that were parked after the start and lie ahead of the cursor are taken too.
+        job.setMatched(Math.max(job.getMatched(), job.getDone() + job.getRefused()));
+        if (letters.size() < limit) {
+            job.setState(Job.State.FINISHED);
+        }
+        return next.build();
+    }
+
+    private static boolean isRunning(JobBook.Entry entry) {
+        return entry.getJob().getState() == Job.State.RUNNING;
+    }
+
+    private static OptionalInt indexOf(JobBook.Builder book, String id) {
+        return IntStream.range(0, book.getEntriesCount())
+                .filter(index ->
+                        book.getEntries(index).getJob().getSpec().getId().equals(id))
+                .findFirst();
+    }
+
+    private static JobBook book(Transaction tx) {
+        return BOOK.getOrEmpty(tx, ByteString.EMPTY);
+    }
+}

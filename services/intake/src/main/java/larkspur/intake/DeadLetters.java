@@ -1,0 +1,169 @@
+package larkspur.intake;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import larkspur.events.OrderRef;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Causes;
+import larkspur.intake.v1.DeadLetter;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.DeadLetterPage;
+import larkspur.intake.v1.LetterCounts;
+import larkspur.intake.v1.LetterRow;
+import larkspur.intake.v1.ListDeadLetters;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderRow;
+import larkspur.rules.Bytes;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+
+/**
+ * The operators' index of all that a shard's services have parked. The parked work itself stays with its service. A letter's
+ * key is its cause (step, reason) and then its order, so a filter reads only what it matches.
+ */
+final class DeadLetters {
+    private static final Table<LetterRow> LETTERS = new Table<>('d', LetterRow.getDefaultInstance());
+    private static final Table<LetterCounts> COUNTS = new Table<>('n', LetterCounts.getDefaultInstance());
+    private static final int CAUSE_BYTES = 2;
+
+    private DeadLetters() {}
+
+    /** A dead letter as it is stored. */
+    record Filed(ByteString key, LetterRow row) {
+        OrderRef order() {
+            return new OrderRef(key.substring(CAUSE_BYTES));
+        }
+
+        DeadLetter view() {
+            return DeadLetter.newBuilder()
+                    .setService(service(key.byteAt(0)))
+                    .setReasonValue(key.byteAt(1))
+                    .setOrder(OrderName.newBuilder()
+                            .setCustomer(order().customer())
+                            .setId(order().id()))
+                    .setError(row.getError())
+                    .setParkedAt(row.getParkedAt())
+                    .build();
+        }
+    }
+
+    /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
+    static void file(StoredOrder order, OrderRow.Builder row, Step step, Reason reason, String error) {
+        if (row.getLettersList().stream().anyMatch(letter -> letter.getStep() == step)) {
+            return;
+        }
+        Transaction tx = order.tx();
+        OrderRow.Letter letter =
+                OrderRow.Letter.newBuilder().setStep(step).setReason(reason).build();
+        row.addLetters(letter);
+        LETTERS.insert(
+                tx,
+                keyOf(order, letter),
+                LetterRow.newBuilder()
+                        .setError(error)
+                        .setParkedAt(tx.wallMillis())
+                        .build());
+        recount(tx, letter, 1);
+    }
+
+    static void removeAll(StoredOrder order, OrderRow.Builder row) {
+        for (OrderRow.Letter letter : row.getLettersList()) {
+            LETTERS.delete(order.tx(), keyOf(order, letter));
+            recount(order.tx(), letter, -1);
+        }
+        row.clearLetters();
+    }
+
+    /** Up to {@code limit} matching letters whose keys are not below {@code from}. */
+    static List<Filed> find(Transaction tx, DeadLetterFilter filter, ByteString from, int limit) {
+        List<Filed> found = new ArrayList<>();
+        for (int cause : matching(tx, filter).keySet()) {
+            if (found.size() < limit) {
+                LETTERS.scan(
+                        tx,
+                        prefixOf(cause),
+                        from,
+                        (key, row) -> found.add(new Filed(key, row)) && found.size() < limit);
+            }
+        }
+        return found;
+    }
+
+    static DeadLetterPage.Builder page(Transaction tx, ListDeadLetters request) {
+        DeadLetterPage.Builder page = DeadLetterPage.newBuilder();
+        if (request.hasOrder()) {
+            StoredOrder.find(tx, request.getOrder())
+                    .ifPresent(order -> order.row().getLettersList().stream()
+                            .filter(letter -> matches(request.getFilter(), causeOf(letter)))
+                            .map(letter -> keyOf(order, letter))
+                            .forEach(key -> page.addDeadLetters(new Filed(key, LETTERS.getOrEmpty(tx, key)).view())));
+            return page;
+        }
+        for (Filed letter : find(tx, request.getFilter(), request.getCursor(), request.getLimit() + 1)) {
+            if (page.getDeadLettersCount() < request.getLimit()) {
+                page.addDeadLetters(letter.view());
+            } else {
+                page.setNextCursor(letter.key());
+            }
+        }
+        return page;
+    }
+
+    static Causes.Builder causes(Transaction tx, DeadLetterFilter filter) {
+        Causes.Builder causes = Causes.newBuilder();
+        matching(tx, filter)
+                .forEach((cause, count) -> causes.addCauses(Causes.Cause.newBuilder()
+                        .setService(service(cause >> Byte.SIZE))
+                        .setReasonValue(cause & 0xFF)
+                        .setCount(count)));
+        return causes;
+    }
+
+    static long count(Transaction tx, DeadLetterFilter filter) {
+        return matching(tx, filter).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static SortedMap<Integer, Long> matching(Transaction tx, DeadLetterFilter filter) {
+        SortedMap<Integer, Long> counts =
+                new TreeMap<>(COUNTS.getOrEmpty(tx, ByteString.EMPTY).getByCauseMap());
+        counts.entrySet().removeIf(count -> count.getValue() == 0 || !matches(filter, count.getKey()));
+        return counts;
+    }
+
+    private static boolean matches(DeadLetterFilter filter, int cause) {
+        return (filter.getService().isEmpty() || filter.getService().equals(service(cause >> Byte.SIZE)))
+                && (filter.getReason() == Reason.NO_REASON || filter.getReasonValue() == (cause & 0xFF));
+    }
+
+    private static void recount(Transaction tx, OrderRow.Letter letter, int delta) {
+        LetterCounts counts = COUNTS.getOrEmpty(tx, ByteString.EMPTY);
+        int cause = causeOf(letter);
+        COUNTS.put(
+                tx,
+                ByteString.EMPTY,
+                counts.toBuilder()
+                        .putByCause(cause, counts.getByCauseOrDefault(cause, 0) + delta)
+                        .build());
+    }
+
+    private static String service(int step) {
+        return Steps.service(Step.forNumber(step));
+    }
+
+    private static int causeOf(OrderRow.Letter letter) {
+        return letter.getStepValue() << Byte.SIZE | letter.getReasonValue();
+    }
+
+    private static ByteString prefixOf(int cause) {
+        return Bytes.of(cause).substring(Long.BYTES - CAUSE_BYTES);
+    }
+
+    private static ByteString keyOf(StoredOrder order, OrderRow.Letter letter) {
+        return prefixOf(causeOf(letter)).concat(order.ref().key());
+    }
+}

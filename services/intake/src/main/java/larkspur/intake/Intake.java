@@ -1,0 +1,119 @@
+package larkspur.intake;
+
+import com.google.protobuf.Parser;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import larkspur.events.Events;
+import larkspur.events.Steps;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.rules.Answerer;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Envelope;
+
+/** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
+public final class Intake implements Answerer<Request, Reply> {
+    public static final String NAME = Steps.service(Step.DONE);
+
+    private final Progress progress = new Progress();
+    private final Backlogs backlogs;
+    private final Storefront storefront;
+    private final BulkJobs jobs;
+    private final Duration keyWindow;
+
+    /**
+     * Makes the rules for every shard.
+     *
+     * @param backlogLimit one shard's share of the cluster's
+     * @param keyWindow how long after an order is final its key is remembered, at least
+     */
+    public Intake(long backlogLimit, Duration keyWindow) {
+        this.backlogs = new Backlogs(backlogLimit);
+        this.storefront = new Storefront(backlogs);
+        this.jobs = new BulkJobs(backlogs);
+        this.keyWindow = keyWindow;
+    }
+
+    @Override
+    public String name() {
+        return NAME;
+    }
+
+    @Override
+    public Set<Integer> publishes() {
+        return Events.types(List.of(
+                KindCase.ORDER_PLACED,
+                KindCase.ORDER_CONFIRMED,
+                KindCase.ORDER_CANCELLED,
+                KindCase.PAYMENT_REPLAYED,
+                KindCase.STOCK_REPLAYED,
+                KindCase.SHIPPING_REPLAYED));
+    }
+
+    @Override
+    public Set<Integer> reactsTo() {
+        return progress.reactions().types();
+    }
+
+    @Override
+    public void onEvent(Transaction tx, Envelope event) {
+        progress.reactions().handle(tx, event);
+    }
+
+    @Override
+    public void onParked(Transaction tx, Envelope event, String error) {
+        Progress.parkedHere(tx, event, error);
+    }
+
+    @Override
+    public boolean upkeep(Transaction tx) {
+        ClientKeys.expire(tx, keyWindow);
+        return jobs.advance(tx);
+    }
+
+    @Override
+    public Reply answer(Transaction tx, Request request) {
+        Reply.Builder reply = switch (request.getKindCase()) {
+            case PLACE -> storefront.place(tx, request.getPlace());
+            case READ -> Storefront.read(tx, request.getRead());
+            case LIST -> Storefront.list(tx, request.getList());
+            case REPLAY -> Interventions.replay(tx, request.getReplay());
+            case CANCEL -> Interventions.cancel(tx, request.getCancel());
+            case READ_DEAD_LETTERS ->
+                Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
+            case COUNT_DEAD_LETTERS ->
+                Reply.newBuilder().setCauses(DeadLetters.causes(tx, request.getCountDeadLetters()));
+            case START_JOB -> BulkJobs.start(tx, request.getStartJob());
+            case STOP_JOB -> BulkJobs.stop(tx, request.getStopJob());
+            case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs());
+            case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));
+            case READ_BACKLOG -> Reply.newBuilder().setBacklog(backlogs.report(tx));
+            case KIND_NOT_SET ->
+                throw new IllegalArgumentException("a request of a kind that this version doesn't know");
+        };
+        return reply.build();
+    }
+
+    @Override
+    public boolean isRepeatable(Request request) {
+        return !request.hasReplay() && !request.hasCancel();
+    }
+
+    @Override
+    public boolean isSheddable(Request request) {
+        return request.hasPlace();
+    }
+
+    @Override
+    public Parser<Request> requests() {
+        return Request.parser();
+    }
+
+    @Override
+    public Parser<Reply> replies() {
+        return Reply.parser();
+    }
+}

@@ -1,0 +1,107 @@
+package larkspur.intake;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.Events;
+import larkspur.events.Steps;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Replayed;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+import larkspur.rules.Transaction;
+
+/** An operator's replay or cancellation of one order. Both are decided here, one at a time, so they can't race. */
+final class Interventions {
+    /** A hold must have this much life left, so that a replayed order is not shipped and then found unpayable. */
+    private static final Duration HOLD_MARGIN = Duration.ofHours(1);
+
+    private Interventions() {}
+
+    static Reply.Builder replay(Transaction tx, OrderName name) {
+        return answer(tx, Verb.REPLAY, name);
+    }
+
+    static Reply.Builder cancel(Transaction tx, OrderName name) {
+        return answer(tx, Verb.CANCEL, name);
+    }
+
+    /** Returns why not, or nothing if it is done. */
+    static Optional<Refusal> apply(Verb verb, StoredOrder order) {
+        return verb == Verb.CANCEL ? cancelStuck(order) : replayParked(order);
+    }
+
+    private static Reply.Builder answer(Transaction tx, Verb verb, OrderName name) {
+        Optional<StoredOrder> order = StoredOrder.find(tx, name);
+        if (order.isEmpty()) {
+            return Storefront.refuse(Refusal.NOT_FOUND);
+        }
+        Optional<Refusal> refusal = apply(verb, order.get());
+        if (refusal.isPresent()) {
+            return Storefront.refuse(refusal.get());
+        }
+        ActionLog.record(tx, Action.newBuilder().setVerb(verb).setOrder(name));
+        return Reply.newBuilder().setOrder(order.get().view());
+    }
+
+    private static Optional<Refusal> replayParked(StoredOrder order) {
+        Transaction tx = order.tx();
+        List<Step> parkedAt = order.row().getLettersList().stream()
+                .map(OrderRow.Letter::getStep)
+                .toList();
+        if (parkedAt.isEmpty()) {
+            return Optional.empty();
+        }
+        boolean resume = order.row().getStatus() == Status.STUCK;
+        long holdExpiresAt = order.row().getOpen().getHoldExpiresAt();
+        if (resume && holdExpiresAt != 0 && holdExpiresAt < tx.wallMillis() + HOLD_MARGIN.toMillis()) {
+            return Optional.of(Refusal.HOLD_EXPIRED);
+        }
+        order.change(row -> {
+            DeadLetters.removeAll(order, row);
+            History.add(row, row.getStep() == Step.DONE ? Step.PAYMENT : row.getStep(), Outcome.REPLAYED, order.age());
+            if (resume) {
+                Attempts.restart(tx, row.setStatus(Status.REPLAYING).setReplays(row.getReplays() + 1));
+            }
+            // What may now be sent to the provider shows before it can be sent.
+            if (parkedAt.contains(Step.PAYMENT) && resume && row.getHold() != Hold.HELD) {
+                row.setHold(Hold.UNKNOWN).setHoldReplay(row.getReplays());
+            }
+            if (parkedAt.contains(Step.PAYMENT) && row.getCharge() == Charge.FAILED) {
+                row.setCharge(Charge.CHARGING);
+            }
+        });
+        for (Step step : parkedAt) {
+            if (step == Step.DONE) {
+                tx.takeParked(order.ref().key()).forEach(tx::redeliver);
+            } else {
+                order.publish(Steps.replayed(
+                        step, Replayed.newBuilder().setResume(resume).build()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<Refusal> cancelStuck(StoredOrder order) {
+        if (order.row().getStatus() != Status.STUCK) {
+            return Optional.of(Refusal.NOT_STUCK);
+        }
+        order.tx().takeParked(order.ref().key());
+        order.change(row -> {
+            DeadLetters.removeAll(order, row);
+            History.add(row, row.getStep(), Outcome.CANCELLED, order.age());
+            row.setStatus(Status.CANCELLED).clearReason();
+        });
+        order.publish(Event.newBuilder().setOrderCancelled(Events.NOTHING));
+        return Optional.empty();
+    }
+}

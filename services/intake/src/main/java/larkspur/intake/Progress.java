@@ -1,0 +1,218 @@
+package larkspur.intake;
+
+import static larkspur.events.v1.Event.KindCase.FOLLOW_UP_PARKED;
+import static larkspur.events.v1.Event.KindCase.HOLD_RELEASED;
+import static larkspur.events.v1.Event.KindCase.OUTAGE_TICKED;
+import static larkspur.events.v1.Event.KindCase.OUT_OF_STOCK;
+import static larkspur.events.v1.Event.KindCase.PAYMENT_AUTHORIZED;
+import static larkspur.events.v1.Event.KindCase.PAYMENT_CAPTURED;
+import static larkspur.events.v1.Event.KindCase.PAYMENT_DECLINED;
+import static larkspur.events.v1.Event.KindCase.SHIPMENT_BOOKED;
+import static larkspur.events.v1.Event.KindCase.STEP_DELAYED;
+import static larkspur.events.v1.Event.KindCase.STEP_PARKED;
+import static larkspur.events.v1.Event.KindCase.STOCK_RESERVED;
+import static larkspur.events.v1.Event.KindCase.UNDELIVERABLE;
+
+import java.util.Set;
+import java.util.function.BiConsumer;
+import larkspur.events.Events;
+import larkspur.events.OrderRef;
+import larkspur.events.OrderWork;
+import larkspur.events.Reactions;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.OrderConfirmed;
+import larkspur.events.v1.Parked;
+import larkspur.events.v1.PaymentAuthorized;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.ShipmentBooked;
+import larkspur.events.v1.Step;
+import larkspur.events.v1.StepDelayed;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Envelope;
+
+/**
+ * How the steps' news moves an order's status.
+ *
+ * <pre>
+ * pending ──▶ confirmed | rejected
+ *    │              ▲
+ *    ▼              │
+ *  stuck ◀──▶ replaying
+ *    └──▶ cancelled
+ * </pre>
+ *
+ * One step's news comes in order, but a later step's may overtake it. So the step only ever rises, a final status never
+ * changes, and only payment's own news sets {@code hold} and {@code charge}.
+ */
+final class Progress {
+    /** An order can't end, or read stuck, without these. */
+    private static final Set<Integer> DECISIVE =
+            Events.types(Set.of(PAYMENT_DECLINED, OUT_OF_STOCK, UNDELIVERABLE, SHIPMENT_BOOKED, STEP_PARKED));
+
+    private final Reactions reactions = new Reactions();
+
+    Progress() {
+        on(PAYMENT_AUTHORIZED, (order, event) -> authorized(order, event.getPaymentAuthorized()));
+        on(STOCK_RESERVED, (order, _) -> reserved(order));
+        on(SHIPMENT_BOOKED, (order, event) -> confirm(order, event.getShipmentBooked()));
+        on(PAYMENT_CAPTURED, (order, _) -> captured(order));
+        on(PAYMENT_DECLINED, (order, _) -> reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED));
+        on(OUT_OF_STOCK, (order, _) -> reject(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
+        on(UNDELIVERABLE, (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
+        on(STEP_DELAYED, (order, event) -> delayed(order, event.getStepDelayed()));
+        on(STEP_PARKED, (order, event) -> parked(order, event.getStepParked()));
+        on(FOLLOW_UP_PARKED, (order, event) -> followUpParked(order, event.getFollowUpParked()));
+        reactions.on(HOLD_RELEASED, (work, _) -> holdReleased(work));
+        reactions.on(OUTAGE_TICKED, (work, event) -> Attempts.tick(work.tx(), event.getOutageTicked()));
+    }
+
+    Reactions reactions() {
+        return reactions;
+    }
+
+    /** Intake itself could not handle an event. */
+    static void parkedHere(Transaction tx, Envelope event, String error) {
+        if (event.getSubject().isEmpty()) {
+            return;
+        }
+        StoredOrder order = StoredOrder.get(tx, new OrderRef(event.getSubject()));
+        order.change(row -> {
+            DeadLetters.file(order, row, Step.DONE, Reason.PROCESSING_ERROR, error);
+            if (DECISIVE.contains(event.getType())) {
+                stick(order, row, Reason.PROCESSING_ERROR);
+            }
+        });
+    }
+
+    private void on(KindCase kind, BiConsumer<StoredOrder, Event> handler) {
+        reactions.on(kind, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.order()), event));
+    }
+
+    private static void authorized(StoredOrder order, PaymentAuthorized authorized) {
+        order.change(row -> {
+            History.stepEnded(row, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
+            if (row.getHold() == Hold.UNKNOWN) {
+                row.setHold(Hold.HELD);
+            }
+            if (row.hasOpen()) {
+                row.setOpen(row.getOpen().toBuilder().setHoldExpiresAt(authorized.getHoldExpiresAt()));
+            }
+            reach(order, row, Step.STOCK);
+        });
+    }
+
+    private static void reserved(StoredOrder order) {
+        order.change(row -> {
+            History.stepEnded(row, Step.STOCK, Outcome.RESERVED, order.age());
+            reach(order, row, Step.SHIPPING);
+        });
+    }
+
+    private static void confirm(StoredOrder order, ShipmentBooked booked) {
+        if (order.isFinal()) {
+            return;
+        }
+        order.change(row -> {
+            History.stepEnded(row, Step.SHIPPING, Outcome.BOOKED, order.age());
+            row.setStatus(Status.CONFIRMED)
+                    .clearReason()
+                    .setCharge(Charge.CHARGING)
+                    .setTrackingNumber(booked.getTrackingNumber());
+        });
+        Basket basket = order.basket();
+        order.publish(Event.newBuilder()
+                .setOrderConfirmed(OrderConfirmed.newBuilder()
+                        .setTotal(StoredOrder.total(basket))
+                        .setCurrency(basket.getCurrency())));
+    }
+
+    private static void captured(StoredOrder order) {
+        order.change(row -> {
+            History.add(row, Step.PAYMENT, Outcome.CAPTURED, order.age());
+            row.setCharge(Charge.CHARGED);
+        });
+    }
+
+    private static void reject(StoredOrder order, Step step, Outcome outcome, Reason reason) {
+        if (order.isFinal()) {
+            return;
+        }
+        order.change(row -> {
+            History.stepEnded(row, step, outcome, order.age());
+            row.setStatus(Status.REJECTED).setReason(reason);
+            if (step == Step.PAYMENT) {
+                row.setHold(Hold.NONE);
+            }
+        });
+    }
+
+    private static void holdReleased(OrderWork work) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.order());
+        // A reversal from before a replay says nothing of the call that the replay makes.
+        if (work.replay() >= order.row().getHoldReplay() && order.row().getHold() != Hold.NONE) {
+            order.change(row -> {
+                History.add(row, Step.PAYMENT, Outcome.HOLD_RELEASED, order.age());
+                row.setHold(Hold.NONE);
+            });
+        }
+    }
+
+    private static void delayed(StoredOrder order, StepDelayed delay) {
+        if (Attempts.isMoving(order.row())
+                && delay.getStepValue() >= order.row().getStepValue()) {
+            order.change(row -> {
+                reach(order, row, delay.getStep());
+                Attempts.delay(row, delay);
+            });
+        }
+    }
+
+    private static void parked(StoredOrder order, Parked parked) {
+        order.change(row -> {
+            DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError());
+            reach(order, row, parked.getStep());
+            stick(order, row, parked.getReason());
+            if (parked.getStep() == Step.PAYMENT && parked.getClean()) {
+                row.setHold(Hold.NONE);
+            }
+        });
+    }
+
+    private static void followUpParked(StoredOrder order, Parked parked) {
+        order.change(row -> {
+            DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError());
+            if (parked.getStep() == Step.PAYMENT
+                    && parked.getReason() == Reason.PROVIDER_REFUSED
+                    && row.getCharge() == Charge.CHARGING) {
+                History.add(row, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
+                row.setCharge(Charge.FAILED);
+            }
+        });
+    }
+
+    private static void reach(StoredOrder order, OrderRow.Builder row, Step step) {
+        if (step.getNumber() > row.getStepValue()) {
+            Reason stuckFor = row.getReason();
+            Attempts.restart(order.tx(), row.setStep(step));
+            if (row.getStatus() == Status.STUCK) {
+                row.setReason(stuckFor);
+            }
+        }
+    }
+
+    private static void stick(StoredOrder order, OrderRow.Builder row, Reason reason) {
+        if (Attempts.isMoving(row)) {
+            History.add(row, row.getStep(), Outcome.STUCK, order.age());
+            row.setStatus(Status.STUCK)
+                    .setReason(reason)
+                    .setOpen(row.getOpen().toBuilder().clearNextAttemptAt());
+        }
+    }
+}

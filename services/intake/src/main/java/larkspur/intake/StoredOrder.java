@@ -1,0 +1,158 @@
+package larkspur.intake;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.events.OrderRef;
+import larkspur.events.OrderWork;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Line;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.HistoryEntry;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+
+/** An order in a transaction. Every change goes through {@link #change}, which keeps its version, key and counts in step. */
+final class StoredOrder {
+    private static final Table<OrderRow> ORDERS = new Table<>('o', OrderRow.getDefaultInstance());
+
+    private final Transaction tx;
+    private final OrderRef ref;
+    private OrderRow row;
+
+    private StoredOrder(Transaction tx, OrderRef ref, OrderRow row) {
+        this.tx = tx;
+        this.ref = ref;
+        this.row = row;
+    }
+
+    static StoredOrder create(Transaction tx, OrderRef ref, Basket basket, ByteString keyRow) {
+        OrderRow.Builder row = OrderRow.newBuilder()
+                .setBasket(basket.toByteString())
+                .setVersion(1)
+                .setStampAheadMillis(Stamps.millis(ref.stamp()) - tx.wallMillis())
+                .setOpen(OrderRow.Open.newBuilder().setKey(keyRow));
+        Attempts.restart(tx, row);
+        StoredOrder order = new StoredOrder(tx, ref, row.build());
+        ORDERS.insert(tx, ref.key(), order.row);
+        return order;
+    }
+
+    static StoredOrder get(Transaction tx, OrderRef ref) {
+        return find(tx, ref).orElseThrow(() -> new IllegalStateException("no order " + ref.id()));
+    }
+
+    static Optional<StoredOrder> find(Transaction tx, OrderName name) {
+        return OrderRef.parse(name.getCustomer(), name.getId()).flatMap(ref -> find(tx, ref));
+    }
+
+    private static Optional<StoredOrder> find(Transaction tx, OrderRef ref) {
+        return Optional.ofNullable(ORDERS.get(tx, ref.key())).map(row -> new StoredOrder(tx, ref, row));
+    }
+
+    static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, int limit) {
+        List<StoredOrder> orders = new ArrayList<>();
+        ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
+            orders.add(new StoredOrder(tx, new OrderRef(key), row));
+            return orders.size() < limit;
+        });
+        return orders;
+    }
+
+    static boolean isFinal(Status status) {
+        return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
+    }
+
+    Transaction tx() {
+        return tx;
+    }
+
+    OrderRef ref() {
+        return ref;
+    }
+
+    OrderRow row() {
+        return row;
+    }
+
+    boolean isFinal() {
+        return isFinal(row.getStatus());
+    }
+
+    /** The time of day as the history counts it. */
+    long age() {
+        return Math.max(0, tx.wallMillis() - acceptedAt());
+    }
+
+    void change(Consumer<OrderRow.Builder> change) {
+        OrderRow.Builder next = row.toBuilder();
+        Attempts.settle(tx, ref, next);
+        change.accept(next);
+        if (isFinal(next.getStatus()) && next.hasOpen()) {
+            ClientKeys.close(tx, next.getOpen().getKey());
+            next.clearOpen().setStep(Step.DONE);
+        }
+        OrderRow before = row;
+        row = next.setVersion(next.getVersion() + 1).build();
+        Backlogs.recount(tx, before, row);
+        ORDERS.put(tx, ref.key(), row);
+    }
+
+    void publish(Event.Builder event) {
+        new OrderWork(tx, ref, row.getReplays()).publish(event);
+    }
+
+    void awaitChange() {
+        tx.awaitChange(ORDERS.locate(ref.key()));
+        Attempts.awaitChange(tx, row);
+    }
+
+    Basket basket() {
+        return Bytes.decode(Basket.parser(), row.getBasket());
+    }
+
+    Order view() {
+        return view(basket());
+    }
+
+    Order view(Basket basket) {
+        long acceptedAt = acceptedAt();
+        Order.Builder view = Order.newBuilder()
+                .setId(ref.id())
+                .setCustomer(ref.customer())
+                .setBasket(basket)
+                .setTotal(total(basket))
+                .setAcceptedAt(acceptedAt)
+                .setStatus(row.getStatus())
+                .setStep(row.getStep())
+                .setReplays(row.getReplays())
+                .setHold(row.getHold())
+                .setCharge(row.getCharge())
+                .setTrackingNumber(row.getTrackingNumber());
+        for (HistoryEntry entry : row.getHistoryList()) {
+            view.addHistory(entry.toBuilder().setAt(acceptedAt + entry.getAt()));
+        }
+        Attempts.show(tx, ref, row, view);
+        return view.build();
+    }
+
+    static long total(Basket basket) {
+        long total = 0;
+        for (Line line : basket.getLinesList()) {
+            total = Math.addExact(total, Math.multiplyExact(line.getUnitPrice(), line.getQuantity()));
+        }
+        return total;
+    }
+
+    private long acceptedAt() {
+        return Stamps.millis(ref.stamp()) - row.getStampAheadMillis();
+    }
+}

@@ -1,0 +1,107 @@
+package larkspur.payment;
+
+import static larkspur.events.Events.NOTHING;
+import static larkspur.events.v1.Event.KindCase.HOLD_RELEASED;
+import static larkspur.events.v1.Event.KindCase.ORDER_CONFIRMED;
+import static larkspur.events.v1.Event.KindCase.ORDER_PLACED;
+import static larkspur.events.v1.Event.KindCase.OUT_OF_STOCK;
+import static larkspur.events.v1.Event.KindCase.PAYMENT_AUTHORIZED;
+import static larkspur.events.v1.Event.KindCase.PAYMENT_CAPTURED;
+import static larkspur.events.v1.Event.KindCase.PAYMENT_DECLINED;
+import static larkspur.events.v1.Event.KindCase.SHIPMENT_CANCELLED;
+import static larkspur.events.v1.Event.KindCase.UNDELIVERABLE;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.OrderConfirmed;
+import larkspur.events.v1.OrderPlaced;
+import larkspur.events.v1.PaymentAuthorized;
+import larkspur.events.v1.ProviderRequest;
+import larkspur.events.v1.Step;
+import larkspur.rules.v1.Verdict;
+import larkspur.step.Errand;
+import larkspur.step.StepRules;
+
+/** Puts a hold on the card, and captures it only once intake has confirmed the order. So a stuck order is never charged. */
+public final class Payment implements StepRules {
+    private static final String CAPTURE = "capture";
+    private static final Operations OPERATIONS = new Operations("authorize", "void", List.of("void", CAPTURE));
+
+    @Override
+    public Step step() {
+        return Step.PAYMENT;
+    }
+
+    @Override
+    public Operations operations() {
+        return OPERATIONS;
+    }
+
+    @Override
+    public KindCase startsOn() {
+        return ORDER_PLACED;
+    }
+
+    @Override
+    public ProviderRequest request(Event start) {
+        OrderPlaced placed = start.getOrderPlaced();
+        return ProviderRequest.newBuilder()
+                .setBasket(placed.getBasket())
+                .setAmount(placed.getTotal())
+                .setCurrency(placed.getBasket().getCurrency())
+                .setPaymentToken(placed.getPaymentToken())
+                .build();
+    }
+
+    @Override
+    public Map<KindCase, BiConsumer<Errand, Event>> followUps() {
+        return Map.of(
+                ORDER_CONFIRMED, (errand, event) -> capture(errand, event.getOrderConfirmed()),
+                OUT_OF_STOCK, (errand, _) -> errand.undo(),
+                UNDELIVERABLE, (errand, _) -> errand.undo(),
+                SHIPMENT_CANCELLED, (errand, _) -> errand.undo());
+    }
+
+    @Override
+    public Outcome outcome(ProviderRequest request, Verdict verdict) {
+        return switch (verdict.getResult()) {
+            case "authorized" ->
+                new Succeeded(Event.newBuilder()
+                        .setPaymentAuthorized(PaymentAuthorized.newBuilder()
+                                .setBasket(request.getBasket())
+                                .setHoldExpiresAt(verdict.getExpiresAt())));
+            case "declined" -> new Rejected(Event.newBuilder().setPaymentDeclined(NOTHING));
+            case "captured" -> new Succeeded(Event.newBuilder().setPaymentCaptured(NOTHING));
+            case "voided", "nothing" -> new Undone();
+            case "no_hold", "already_captured" -> new Refused();
+            default -> throw StepRules.unknown(verdict);
+        };
+    }
+
+    @Override
+    public Optional<Event.Builder> undone() {
+        return Optional.of(Event.newBuilder().setHoldReleased(NOTHING));
+    }
+
+    @Override
+    public Set<KindCase> publishes() {
+        return Set.of(PAYMENT_AUTHORIZED, PAYMENT_DECLINED, PAYMENT_CAPTURED, HOLD_RELEASED);
+    }
+
+    /** A customer whose order is stuck should not be left with a hold that nobody is sure of. */
+    @Override
+    public boolean reversesWhenParked() {
+        return true;
+    }
+
+    private static void capture(Errand errand, OrderConfirmed confirmed) {
+        errand.complete(
+                CAPTURE,
+                ProviderRequest.newBuilder().setAmount(confirmed.getTotal()).setCurrency(confirmed.getCurrency()));
+    }
+}

@@ -1,0 +1,67 @@
+package larkspur.step;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.ProviderRequest;
+import larkspur.events.v1.Step;
+import larkspur.rules.v1.Verdict;
+
+/** What sets one step of the saga apart: the call it makes, what the answers mean, and what it does when the order ends. */
+public interface StepRules {
+    Step step();
+
+    Operations operations();
+
+    /** The event that asks for the forward call. */
+    KindCase startsOn();
+
+    ProviderRequest request(Event start);
+
+    /** What it does when it hears how the order ends. */
+    Map<KindCase, BiConsumer<Errand, Event>> followUps();
+
+    /** Reads the provider's answer to any of its operations. Throws on one that it doesn't know, and the call is in doubt. */
+    Outcome outcome(ProviderRequest request, Verdict verdict);
+
+    /** What it announces once nothing of its work is left or can appear. */
+    default Optional<Event.Builder> undone() {
+        return Optional.empty();
+    }
+
+    Set<KindCase> publishes();
+
+    /**
+     * Whether a call that is given up in doubt is undone at once. Otherwise it stays in doubt until a replay adopts it or a
+     * cancellation undoes it.
+     */
+    default boolean reversesWhenParked() {
+        return false;
+    }
+
+    static IllegalArgumentException unknown(Verdict verdict) {
+        return new IllegalArgumentException("the provider answered " + verdict.getResult());
+    }
+
+    /** The provider's names. {@code followUps} includes {@code undo}. */
+    record Operations(String forward, String undo, List<String> followUps) {}
+
+    /** What a verdict means. */
+    sealed interface Outcome {}
+
+    /** The call took effect. */
+    record Succeeded(Event.Builder event) implements Outcome {}
+
+    /** The forward call was turned down, which ends the order. */
+    record Rejected(Event.Builder event) implements Outcome {}
+
+    /** The undo left nothing behind. */
+    record Undone() implements Outcome {}
+
+    /** A follow-up can't be done. */
+    record Refused() implements Outcome {}
+}
