@@ -1,0 +1,248 @@
+package larkspur.saga;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import larkspur.rules.Backoff;
+import larkspur.rules.Table;
+import larkspur.rules.v1.Call;
+import larkspur.saga.Participant.Outlet;
+import larkspur.saga.TaskQueue.Place;
+import larkspur.saga.gate.Gate;
+import larkspur.saga.gate.Gate.Lane;
+import larkspur.saga.v1.Task;
+
+/** Decides when a store's calls are made: it queues them, lets them through the gate, backs them off and gives them up. */
+final class Dispatcher {
+    private static final Table<UInt64Value> NUMBERS = new Table<>('N', UInt64Value.getDefaultInstance());
+    private static final Duration GATE_POLL = Duration.ofMillis(5);
+    private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
+    private static final int STARTS_A_TICK = 256;
+    private static final int ABANDONS_AT_A_TIME = 200;
+
+    private record Operation(Gate.Circuit circuit, TaskQueue first, TaskQueue retries) {}
+
+    private final Reign reign;
+    private final Outlet outlet;
+    private final Outage outage;
+    /** In order of priority. */
+    private final Map<String, Operation> operations = new LinkedHashMap<>();
+
+    private final Operation forward;
+    private final List<Call> arrivals = new ArrayList<>();
+    private final Set<Flight> grounded = new LinkedHashSet<>();
+    private long lastNumber;
+    private boolean polling;
+
+    Dispatcher(Reign reign, Outlet outlet) {
+        this.reign = reign;
+        this.outlet = outlet;
+        this.outage = new Outage(reign, outlet);
+        this.lastNumber = NUMBERS.getOrEmpty(reign.rows(), ByteString.EMPTY).getValue();
+        outlet.caller().followUpOperations().forEach(name -> open(name, Lane.URGENT));
+        this.forward = open(outlet.caller().forwardOperation(), Lane.FIRST);
+    }
+
+    void check(Call call) {
+        operationOf(call);
+    }
+
+    /** The call is written when the entry is sealed, once it is known whether it goes out at once or waits. */
+    void add(Call call) {
+        arrivals.add(call);
+        reign.requestSeal();
+    }
+
+    void seal() {
+        for (Operation operation : operations.values()) {
+            startWaiting(operation, operation.retries());
+            startWaiting(operation, operation.first());
+        }
+        if (!arrivals.isEmpty()) {
+            arrivals.forEach(this::admit);
+            arrivals.clear();
+            saveNumber();
+        }
+        pollWhileWaiting();
+    }
+
+    /** Returns whether it has more to do at once. */
+    boolean upkeep() {
+        outage.tick();
+        if (forward.first().peek() == null && forward.retries().peek() == null) {
+            outage.ping();
+        }
+        pollWhileWaiting();
+        boolean more = abandonSpent(forward.retries());
+        return (outage.isDown() && abandonSpent(forward.first())) || more;
+    }
+
+    void deposed() {
+        grounded.forEach(Flight::cancel);
+    }
+
+    /** Runs a flight's next request once what has been written for it is committed. */
+    void whenCommitted(Flight flight, Runnable request) {
+        grounded.add(flight);
+        reign.store().whenCommitted(() -> {
+            grounded.remove(flight);
+            request.run();
+        });
+    }
+
+    /** The same call under a key that has never been used, and so is not in doubt. */
+    Call rekey(Call call) {
+        Call fresh = keyed(call, ++lastNumber);
+        saveNumber();
+        return fresh;
+    }
+
+    void answered(Call call) {
+        if (isForward(call)) {
+            outage.answered();
+        }
+    }
+
+    /** A task that has left its queue has failed. It backs off, or is given up if its budget is spent. */
+    void failed(Task task, long tookMillis, String error) {
+        long now = reign.elapsedMillis();
+        long failing = task.hasFailingSince() ? failingMillis(task) : Math.max(failingMillis(task), tookMillis);
+        Task failed =
+                task.toBuilder().setFailingSince(now - failing).setError(error).build();
+        Call call = task.getCall();
+        long wait = Backoff.of(call.getSubject()).nextAttemptAt(failing) - failing;
+        long due = now + wait;
+        if (isSpent(failed)) {
+            if (abandon(failed)) {
+                return;
+            }
+        } else if (isForward(call)) {
+            due = Math.min(due, now - failing + outlet.retryBudget().toMillis());
+            reign.attempt(
+                    tx -> outlet.caller().onDelayed(tx, call, Duration.ofMillis(failing), Duration.ofMillis(wait)));
+        }
+        operationOf(call).retries().add(new Place(due, ++lastNumber), failed);
+        saveNumber();
+    }
+
+    private Operation open(String name, Lane lane) {
+        Operation operation = new Operation(
+                outlet.gate().circuit(name),
+                new TaskQueue(reign.rows(), name, lane),
+                new TaskQueue(reign.rows(), name, Lane.RETRY));
+        operations.put(name, operation);
+        return operation;
+    }
+
+    private void admit(Call call) {
+        Operation operation = operationOf(call);
+        TaskQueue queue = operation.first();
+        Place place = new Place(0, ++lastNumber);
+        Task task = Task.newBuilder()
+                .setCall(call.getKey().isEmpty() ? keyed(call, lastNumber) : call)
+                .setOutageMillis(outage.downMillis())
+                .build();
+        Gate.Permit permit = queue.peek() == null ? operation.circuit().tryAcquire(queue.lane()) : null;
+        if (permit == null) {
+            queue.add(place, task);
+        } else {
+            queue.addTaken(place, new Flight(reign, outlet, this, queue, place, task, permit).start());
+        }
+    }
+
+    private void startWaiting(Operation operation, TaskQueue queue) {
+        for (int started = 0; started < STARTS_A_TICK && isDue(queue); started++) {
+            Gate.Permit permit = operation.circuit().tryAcquire(queue.lane());
+            if (permit == null) {
+                return;
+            }
+            Map.Entry<Place, Task> next = Objects.requireNonNull(queue.peek());
+            queue.take(next.getKey());
+            queue.update(
+                    next.getKey(),
+                    new Flight(reign, outlet, this, queue, next.getKey(), next.getValue(), permit).start());
+        }
+    }
+
+    private boolean isDue(TaskQueue queue) {
+        Map.Entry<Place, Task> next = queue.peek();
+        return next != null && next.getKey().dueMillis() <= reign.elapsedMillis();
+    }
+
+    void pollWhileWaiting() {
+        if (polling) {
+            return;
+        }
+        boolean waiting = false;
+        boolean hopeful = false;
+        for (Operation operation : operations.values()) {
+            boolean due = isDue(operation.first()) || isDue(operation.retries());
+            waiting |= due;
+            hopeful |= due && !operation.circuit().isDown();
+        }
+        if (waiting) {
+            polling = true;
+            reign.world().loop().schedule(hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN, () -> {
+                polling = false;
+                if (reign.isCurrent()) {
+                    reign.requestSeal();
+                }
+            });
+        }
+    }
+
+    private boolean abandonSpent(TaskQueue queue) {
+        boolean any = false;
+        for (Map.Entry<Place, Task> spent : queue.waiting(this::isSpent, ABANDONS_AT_A_TIME)) {
+            if (abandon(spent.getValue())) {
+                queue.remove(spent.getKey());
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    private boolean abandon(Task task) {
+        String error = task.getError().isEmpty() ? "not tried: the provider was down throughout" : task.getError();
+        return reign.attempt(tx -> outlet.caller().onAbandoned(tx, task.getCall(), error)) == null;
+    }
+
+    private boolean isSpent(Task task) {
+        return isForward(task.getCall())
+                && failingMillis(task) >= outlet.retryBudget().toMillis();
+    }
+
+    /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */
+    private long failingMillis(Task task) {
+        return task.hasFailingSince()
+                ? Math.max(0, reign.elapsedMillis() - task.getFailingSince())
+                : outage.downMillis() - task.getOutageMillis();
+    }
+
+    private boolean isForward(Call call) {
+        return call.getOperation().equals(outlet.caller().forwardOperation());
+    }
+
+    private Operation operationOf(Call call) {
+        return Objects.requireNonNull(operations.get(call.getOperation()), "the service has no such operation");
+    }
+
+    private void saveNumber() {
+        NUMBERS.put(reign.rows(), ByteString.EMPTY, UInt64Value.of(lastNumber));
+    }
+
+    /** The number commits before the key is used, so no other call of this store will ever have it. */
+    private static Call keyed(Call call, long number) {
+        return call.toBuilder()
+                .setKey(call.getReference() + '-' + call.getOperation() + '-' + number)
+                .clearInDoubt()
+                .build();
+    }
+}

@@ -1,0 +1,137 @@
+package larkspur.saga;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.replication.StoreId;
+import larkspur.rules.Bytes;
+import larkspur.rules.Rows;
+import larkspur.rules.Service;
+import larkspur.rules.Table;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Envelope;
+import larkspur.saga.v1.Batch;
+import larkspur.saga.v1.Delivery;
+import larkspur.saga.v1.FailedEvent;
+import larkspur.saga.v1.ParkedEvents;
+import larkspur.saga.v1.Receipt;
+import larkspur.saga.v1.SagaMessage;
+
+/**
+ * Hands each event to the service exactly once. It remembers one number for each sender, the last batch taken, and writes it
+ * in the same entry as the work. An event that fails is set aside in that entry too, so it holds up no other.
+ */
+final class Inbox {
+    private static final Table<UInt64Value> MARKS = new Table<>('I', UInt64Value.getDefaultInstance());
+    /** By when each is due. */
+    private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
+
+    private static final Table<ParkedEvents> PARKED = new Table<>('P', ParkedEvents.getDefaultInstance());
+    private static final int TRIES = 3;
+    private static final int FIRST_WAIT_MILLIS = 1000;
+    private static final int RETRIES_AT_A_TIME = 200;
+
+    private final Reign reign;
+    private final Post post;
+    private final Service service;
+    private boolean mayHaveFailed = true;
+
+    Inbox(Reign reign, Post post, Service service) {
+        this.reign = reign;
+        this.post = post;
+        this.service = service;
+    }
+
+    void take(int fromNode, Delivery delivery) {
+        ByteString sender = delivery.getSenderBytes();
+        long mark = MARKS.getOrEmpty(reign.rows(), sender).getValue();
+        if (delivery.getPredecessor() > mark) {
+            // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
+            turnDown(post, fromNode, reign.id(), delivery);
+            return;
+        }
+        Batch batch = delivery.getBatch();
+        if (batch.getSequence() > mark) {
+            batch.getEventsList().forEach(event -> handle(event, 0));
+            MARKS.put(reign.rows(), sender, UInt64Value.of(batch.getSequence()));
+        }
+        Receipt.Builder receipt = Receipt.newBuilder().setMark(Math.max(mark, batch.getSequence()));
+        StoreId origin = new StoreId(delivery.getSender(), reign.id().shard());
+        reign.store().whenCommitted(() -> acknowledge(post, fromNode, origin, receipt.setSubscriber(service.name())));
+    }
+
+    static void turnDown(Post post, int fromNode, StoreId subscriber, Delivery delivery) {
+        StoreId origin = new StoreId(delivery.getSender(), subscriber.shard());
+        acknowledge(post, fromNode, origin, Receipt.newBuilder().setSubscriber(subscriber.service()));
+    }
+
+    void handle(Envelope event, int earlierFailures) {
+        RuntimeException failure = reign.attempt(tx -> service.onEvent(tx, event));
+        if (failure == null) {
+            return;
+        }
+        int failures = earlierFailures + 1;
+        if (failures < TRIES && !(failure instanceof UnreadableException)) {
+            long wait = (long) FIRST_WAIT_MILLIS << earlierFailures;
+            long due = reign.elapsedMillis() + wait / 2 + reign.world().random().nextLong(wait / 2);
+            FAILED.insert(
+                    reign.rows(),
+                    Bytes.of(due, reign.world().random().nextLong()),
+                    FailedEvent.newBuilder()
+                            .setEvent(event)
+                            .setFailures(failures)
+                            .build());
+            mayHaveFailed = true;
+        } else {
+            ByteString subject = event.getSubject();
+            PARKED.put(
+                    reign.rows(),
+                    subject,
+                    PARKED.getOrEmpty(reign.rows(), subject).toBuilder()
+                            .addEvents(event)
+                            .build());
+            reign.attempt(tx -> service.onParked(tx, event, Failures.describe(failure)));
+        }
+    }
+
+    /** Returns whether more are due. */
+    boolean retryFailed() {
+        if (!mayHaveFailed) {
+            return false;
+        }
+        mayHaveFailed = false;
+        long now = reign.elapsedMillis();
+        Map<ByteString, FailedEvent> due = new LinkedHashMap<>();
+        FAILED.scan(reign.rows(), ByteString.EMPTY, ByteString.EMPTY, (key, failed) -> {
+            mayHaveFailed = true;
+            if (Bytes.longAt(key, 0) > now) {
+                return false;
+            }
+            due.put(key, failed);
+            return due.size() < RETRIES_AT_A_TIME;
+        });
+        due.forEach((key, failed) -> {
+            FAILED.delete(reign.rows(), key);
+            handle(failed.getEvent(), failed.getFailures());
+        });
+        return due.size() == RETRIES_AT_A_TIME;
+    }
+
+    static List<Envelope> parked(Rows rows, ByteString subject) {
+        return PARKED.getOrEmpty(rows, subject).getEventsList();
+    }
+
+    static List<Envelope> takeParked(Rows rows, ByteString subject) {
+        List<Envelope> events = parked(rows, subject);
+        if (!events.isEmpty()) {
+            PARKED.delete(rows, subject);
+        }
+        return events;
+    }
+
+    private static void acknowledge(Post post, int node, StoreId origin, Receipt.Builder receipt) {
+        post.send(node, origin, SagaMessage.newBuilder().setReceipt(receipt));
+    }
+}

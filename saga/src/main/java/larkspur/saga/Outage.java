@@ -1,0 +1,83 @@
+package larkspur.saga;
+
+import com.google.protobuf.ByteString;
+import larkspur.rules.Table;
+import larkspur.rules.v1.OutageClock;
+import larkspur.saga.Participant.Outlet;
+import larkspur.saga.gate.Gate;
+
+/** Keeps a store's outage clock, which runs while the gate finds the forward operation down, and tells the service of it. */
+final class Outage {
+    private static final Table<OutageClock> CLOCK = new Table<>('C', OutageClock.getDefaultInstance());
+    private static final long TICK_MILLIS = 250;
+    private static final long PING_MILLIS = 1000;
+
+    private final Reign reign;
+    private final Outlet outlet;
+    private final Gate.Circuit circuit;
+    private OutageClock clock;
+    private long tickedMillis;
+    /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
+    private boolean inherited;
+
+    private boolean originSet;
+    private boolean pinging;
+    private long pingedMillis;
+
+    Outage(Reign reign, Outlet outlet) {
+        this.reign = reign;
+        this.outlet = outlet;
+        this.circuit = outlet.gate().circuit(outlet.caller().forwardOperation());
+        this.clock = CLOCK.getOrEmpty(reign.rows(), ByteString.EMPTY);
+        this.inherited = clock.getDown();
+        this.tickedMillis = reign.elapsedMillis();
+    }
+
+    boolean isDown() {
+        return clock.getDown();
+    }
+
+    long downMillis() {
+        return clock.getDownMillis();
+    }
+
+    void answered() {
+        inherited = false;
+    }
+
+    void tick() {
+        boolean down = inherited || circuit.isDown();
+        long now = reign.elapsedMillis();
+        if (down == clock.getDown() && (!down || now - tickedMillis < TICK_MILLIS)) {
+            return;
+        }
+        long downMillis = clock.getDownMillis() + (clock.getDown() ? now - tickedMillis : 0);
+        OutageClock.Builder next = clock.toBuilder().setDown(down).setDownMillis(downMillis);
+        if (down != clock.getDown() || !originSet) {
+            next.setChanges(clock.getChanges() + 1)
+                    .setOrigin(reign.world().wallClock().millis() - downMillis);
+            originSet = true;
+        }
+        tickedMillis = now;
+        clock = next.build();
+        CLOCK.put(reign.rows(), ByteString.EMPTY, clock);
+        reign.attempt(tx -> outlet.caller().onOutage(tx, clock));
+    }
+
+    /** With every call parked there is none left to probe with, and the shop would stay shut for ever. */
+    void ping() {
+        if (!isDown() || pinging || reign.elapsedMillis() - pingedMillis < PING_MILLIS) {
+            return;
+        }
+        Gate.Permit permit = circuit.tryAcquire(Gate.Lane.FIRST);
+        if (permit != null) {
+            pinging = true;
+            pingedMillis = reign.elapsedMillis();
+            outlet.provider().ping(outlet.caller().forwardOperation(), up -> {
+                pinging = false;
+                inherited &= !up;
+                permit.finish(up ? Gate.Result.ANSWERED : Gate.Result.FAILED);
+            });
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package larkspur.saga;
+
+import java.util.function.Consumer;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Verdict;
+
+/** An outside system. Each method makes one request, never repeats it, and calls back once, later, on the loop. */
+public interface Provider {
+    /** Makes the call under its key. */
+    void send(Call call, Consumer<Answer> callback);
+
+    /** Closes the call's key for good: the answer is its verdict, or {@link Blocked} if it had none. */
+    void close(Call call, Consumer<Answer> callback);
+
+    /** Asks, with no effect, whether an operation would be served. */
+    void ping(String operation, Consumer<Boolean> callback);
+
+    /** How a request ended. A timeout is not a no. */
+    sealed interface Answer {}
+
+    /** The provider's yes or no. */
+    record Decided(Verdict verdict) implements Answer {}
+
+    /** Nothing has executed under the key, and nothing will. */
+    record Blocked() implements Answer {}
+
+    /** The provider is over its capacity. This request did nothing. */
+    record Throttled() implements Answer {}
+
+    /** The provider is down. This request did nothing. */
+    record Refused(String error) implements Answer {}
+
+    /** The provider will never take this request. It did nothing. */
+    record Invalid(String error) implements Answer {}
+
+    /** This request may have executed, or may yet. */
+    record InDoubt(String error) implements Answer {}
+}

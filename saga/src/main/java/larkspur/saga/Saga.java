@@ -1,0 +1,102 @@
+package larkspur.saga;
+
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.rules.Answerer;
+import larkspur.rules.Service;
+import larkspur.saga.v1.SagaMessage;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in running the services: it opens their stores, and works on those that it leads. Use it on the loop. */
+public final class Saga {
+    /** How often waiting work is looked at again when nothing else prompts it. */
+    static final Duration UPKEEP_PERIOD = Duration.ofMillis(100);
+
+    private final Surroundings world;
+    private final Stores stores;
+    private final Placement placement;
+    private final List<Participant> participants;
+    private final Post post;
+    private final Map<StoreId, Reign> reigns = new HashMap<>();
+    private final Map<String, Requests<?, ?>> desks = new HashMap<>();
+
+    public Saga(Surroundings world, Stores stores, Placement placement, List<Participant> participants) {
+        this.world = world;
+        this.stores = stores;
+        this.placement = placement;
+        this.participants = List.copyOf(participants);
+        this.post = new Post(world, stores, placement, this::receive);
+    }
+
+    /**
+     * Opens the way for requests to one of the services, from this node and to it.
+     *
+     * @param overloaded whether this node should turn new work away
+     */
+    public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
+            Answerer<Q, R> service, BooleanSupplier overloaded) {
+        Requests<Q, R> requests =
+                new Requests<>(world, post, service, new Desk<>(world, service, this::reign, overloaded));
+        desks.put(service.name(), requests);
+        return requests;
+    }
+
+    public void start() {
+        for (int shard = 0; shard < placement.shards(); shard++) {
+            for (Participant participant : participants) {
+                StoreId id = new StoreId(participant.service().name(), shard);
+                List<Integer> nodes = placement.nodesOf(id);
+                if (nodes.contains(world.node())) {
+                    stores.open(id, nodes, store -> {
+                        Reign reign =
+                                new Reign(world, post, id, store, participant, subscribersOf(participant.service()));
+                        reigns.put(id, reign);
+                        return reign;
+                    });
+                }
+            }
+        }
+    }
+
+    /** The node that is believed to lead a store. */
+    public int leaderOf(StoreId store) {
+        return post.leadership(store).node();
+    }
+
+    private List<Service> subscribersOf(Service sender) {
+        return participants.stream()
+                .map(Participant::service)
+                .filter(other -> !other.name().equals(sender.name()))
+                .filter(other -> other.reactsTo().stream().anyMatch(sender.publishes()::contains))
+                .toList();
+    }
+
+    private @Nullable Reign reign(StoreId id) {
+        Reign reign = reigns.get(id);
+        return reign != null && reign.isCurrent() ? reign : null;
+    }
+
+    private void receive(int from, StoreId id, SagaMessage message) {
+        Reign reign = reign(id);
+        Requests<?, ?> desk = desks.get(id.service());
+        if (message.hasDelivery()) {
+            if (reign == null) {
+                Inbox.turnDown(post, from, id, message.getDelivery());
+            } else {
+                reign.inbox().take(from, message.getDelivery());
+            }
+        } else if (message.hasReceipt() && reign != null) {
+            reign.outbox().acknowledge(message.getReceipt());
+        } else if (message.hasQuestion() && desk != null) {
+            desk.serve(from, id, message.getQuestion());
+        } else if (message.hasResponse() && desk != null) {
+            desk.take(id.shard(), message.getResponse());
+        }
+    }
+}
