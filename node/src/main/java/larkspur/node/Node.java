@@ -1,0 +1,67 @@
+package larkspur.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import larkspur.api.Cluster;
+import larkspur.intake.Intake;
+import larkspur.payment.Payment;
+import larkspur.providers.HttpProvider;
+import larkspur.replication.Stores;
+import larkspur.rules.Caller;
+import larkspur.saga.Participant;
+import larkspur.saga.Provider;
+import larkspur.saga.Saga;
+import larkspur.saga.Surroundings;
+import larkspur.saga.gate.AdaptiveGate;
+import larkspur.saga.gate.Gate;
+import larkspur.shipping.Shipping;
+import larkspur.step.StepService;
+import larkspur.stock.Stock;
+import larkspur.transport.HttpClient;
+
+/** Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does. */
+public final class Node {
+    private Node() {}
+
+    /**
+     * Opens the node's stores and sets to work. Call it on the loop.
+     *
+     * @param overloaded whether new orders should be turned away
+     * @return the cluster, for the API to serve
+     */
+    public static Cluster start(
+            NodeSettings settings,
+            Surroundings world,
+            Stores stores,
+            HttpClient paymentClient,
+            HttpClient warehouseClient,
+            BooleanSupplier overloaded) {
+        Provider paymentProvider = new HttpProvider(paymentClient, settings.callTimeout());
+        Provider warehouse = new HttpProvider(warehouseClient, settings.callTimeout());
+        Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
+        Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
+
+        Intake intake = new Intake(settings.backlogLimit() / settings.shards(), settings.keyWindow());
+        Caller payment = new StepService(new Payment());
+        if (settings.poisonCustomer().isPresent()) {
+            payment = new PoisonDrill(payment, settings.poisonCustomer().get());
+        }
+        List<Participant> participants = List.of(
+                Participant.of(intake),
+                Participant.calling(payment, paymentProvider, paymentGate, settings.retryBudget()),
+                Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget()),
+                Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget()));
+
+        RingPlacement placement = placement(settings);
+        Saga saga = new Saga(world, stores, placement, participants);
+        Reports reports = new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate));
+        Cluster cluster = new ClusterView(settings, placement, saga, saga.requestsTo(intake, overloaded), reports);
+        saga.start();
+        return cluster;
+    }
+
+    static RingPlacement placement(NodeSettings settings) {
+        return new RingPlacement(settings.nodes().size(), settings.shards(), settings.serviceNodes());
+    }
+}

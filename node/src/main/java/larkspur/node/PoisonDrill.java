@@ -1,0 +1,78 @@
+package larkspur.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import larkspur.events.OrderRef;
+import larkspur.rules.Caller;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.OutageClock;
+import larkspur.rules.v1.Verdict;
+
+/** A service with a planted bug, so that operators can rehearse poison: it throws on one customer's events. */
+record PoisonDrill(Caller service, String customer) implements Caller {
+    @Override
+    public void onEvent(Transaction tx, Envelope event) {
+        service.onEvent(tx, event);
+        if (new OrderRef(event.getSubject()).customer().equals(customer)) {
+            throw new IllegalStateException("a drill: this node was started with --drill-poison-customer");
+        }
+    }
+
+    @Override
+    public String name() {
+        return service.name();
+    }
+
+    @Override
+    public Set<Integer> publishes() {
+        return service.publishes();
+    }
+
+    @Override
+    public Set<Integer> reactsTo() {
+        return service.reactsTo();
+    }
+
+    @Override
+    public void onParked(Transaction tx, Envelope event, String error) {
+        service.onParked(tx, event, error);
+    }
+
+    @Override
+    public String forwardOperation() {
+        return service.forwardOperation();
+    }
+
+    @Override
+    public List<String> followUpOperations() {
+        return service.followUpOperations();
+    }
+
+    @Override
+    public void onVerdict(Transaction tx, Call call, Verdict verdict) {
+        service.onVerdict(tx, call, verdict);
+    }
+
+    @Override
+    public void onInvalid(Transaction tx, Call call, String error) {
+        service.onInvalid(tx, call, error);
+    }
+
+    @Override
+    public void onAbandoned(Transaction tx, Call call, String error) {
+        service.onAbandoned(tx, call, error);
+    }
+
+    @Override
+    public void onDelayed(Transaction tx, Call call, Duration failingFor, Duration nextAttemptIn) {
+        service.onDelayed(tx, call, failingFor, nextAttemptIn);
+    }
+
+    @Override
+    public void onOutage(Transaction tx, OutageClock clock) {
+        service.onOutage(tx, clock);
+    }
+}

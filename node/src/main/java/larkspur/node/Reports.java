@@ -1,0 +1,91 @@
+package larkspur.node;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import larkspur.api.v1.NodeReport;
+import larkspur.node.v1.NodeMessage;
+import larkspur.platform.Network.Topic;
+import larkspur.replication.Stores;
+import larkspur.saga.Surroundings;
+import larkspur.saga.gate.Gate;
+
+/** Describes this node to operators, and asks other nodes to describe themselves. */
+final class Reports {
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Surroundings world;
+    private final Stores stores;
+    private final Map<String, Gate> gates;
+    private final Map<Long, Consumer<Optional<NodeReport>>> asked = new HashMap<>();
+
+    Reports(Surroundings world, Stores stores, Map<String, Gate> gates) {
+        this.world = world;
+        this.stores = stores;
+        this.gates = new TreeMap<>(gates);
+        world.network().listen(Topic.NODE, (from, bytes) -> receive(from, NodeMessage.parseFrom(bytes)));
+    }
+
+    void ask(int node, Consumer<Optional<NodeReport>> callback) {
+        if (node == world.node()) {
+            callback.accept(Optional.of(own()));
+            return;
+        }
+        long id = world.random().nextLong();
+        asked.put(id, callback);
+        world.network()
+                .send(node, Topic.NODE, NodeMessage.newBuilder().setId(id).build());
+        world.loop().schedule(PATIENCE, () -> finish(id, Optional.empty()));
+    }
+
+    private void receive(int from, NodeMessage message) throws InvalidProtocolBufferException {
+        if (message.hasReport()) {
+            finish(message.getId(), Optional.of(NodeReport.parseFrom(message.getReport())));
+        } else {
+            world.network()
+                    .send(
+                            from,
+                            Topic.NODE,
+                            message.toBuilder().setReport(own().toByteString()).build());
+        }
+    }
+
+    private void finish(long id, Optional<NodeReport> report) {
+        Consumer<Optional<NodeReport>> callback = asked.remove(id);
+        if (callback != null) {
+            callback.accept(report);
+        }
+    }
+
+    private NodeReport own() {
+        NodeReport.Builder report = NodeReport.newBuilder();
+        for (Stores.ReplicaStatus status : stores.status()) {
+            NodeReport.Replica.Builder replica = report.addReplicasBuilder()
+                    .setService(status.id().service())
+                    .setShard(status.id().shard())
+                    .setReady(status.ready())
+                    .addAllWaitingFor(status.waitingFor())
+                    .setCommitIndex(status.commitIndex())
+                    .setCheckpointIndex(status.checkpointIndex());
+            if (status.leadership() != null) {
+                replica.setLeader(status.leadership().node())
+                        .setTerm(status.leadership().term());
+            }
+        }
+        gates.forEach((provider, gate) -> {
+            Gate.Status status = gate.status();
+            NodeReport.Gate.Builder entry = report.addGatesBuilder()
+                    .setProvider(provider)
+                    .addAllDownOperations(status.downOperations())
+                    .setInFlight(status.inFlight());
+            if (Double.isFinite(status.callsPerSecond())) {
+                entry.setCallsPerSecond(status.callsPerSecond());
+            }
+        });
+        return report.build();
+    }
+}

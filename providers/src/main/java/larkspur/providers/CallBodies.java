@@ -1,0 +1,94 @@
+package larkspur.providers;
+
+import java.util.function.Consumer;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Address;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.events.v1.ProviderRequest;
+import larkspur.rules.Bytes;
+import larkspur.rules.v1.Call;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.ByteArrayBuilder;
+
+/** Writes the JSON of calls. Each operation tells its provider only what it needs. */
+final class CallBodies {
+    private static final JsonFactory JSON = new JsonFactory();
+
+    private CallBodies() {}
+
+    static byte[] of(Call call) {
+        ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
+        return body(call, json -> {
+            if (request.hasBasket()) {
+                json.writeStringProperty("customer", new OrderRef(call.getSubject()).customer());
+            } else {
+                json.writeStringProperty("of", request.getOf());
+            }
+            if (!request.getCurrency().isEmpty()) {
+                json.writeNumberProperty("amount", request.getAmount());
+                json.writeStringProperty("currency", request.getCurrency());
+            }
+            switch (call.getOperation()) {
+                case "authorize" -> card(json, request);
+                case "reserve" -> lines(json, request.getBasket());
+                case "book" -> {
+                    lines(json, request.getBasket());
+                    address(json, request.getBasket().getShipTo());
+                }
+                default -> {}
+            }
+        });
+    }
+
+    static byte[] closing(Call call) {
+        return body(call, json -> json.writeStringProperty("close", call.getKey()));
+    }
+
+    private static byte[] body(Call call, Consumer<JsonGenerator> rest) {
+        ByteArrayBuilder bytes = new ByteArrayBuilder(512);
+        try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), bytes)) {
+            json.writeStartObject();
+            json.writeStringProperty("order", call.getReference());
+            rest.accept(json);
+            json.writeEndObject();
+        }
+        return bytes.toByteArray();
+    }
+
+    private static void card(JsonGenerator json, ProviderRequest request) {
+        json.writeStringProperty("payment_token", request.getPaymentToken());
+        json.writeArrayPropertyStart("skus");
+        request.getBasket().getLinesList().forEach(line -> json.writeString(line.getSku()));
+        json.writeEndArray();
+    }
+
+    private static void lines(JsonGenerator json, Basket basket) {
+        json.writeArrayPropertyStart("lines");
+        for (Line line : basket.getLinesList()) {
+            json.writeStartObject();
+            json.writeStringProperty("sku", line.getSku());
+            json.writeNumberProperty("quantity", line.getQuantity());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
+
+    private static void address(JsonGenerator json, Address address) {
+        json.writeObjectPropertyStart("ship_to");
+        json.writeStringProperty("name", address.getName());
+        json.writeStringProperty("line1", address.getLine1());
+        if (!address.getLine2().isEmpty()) {
+            json.writeStringProperty("line2", address.getLine2());
+        }
+        json.writeStringProperty("city", address.getCity());
+        if (!address.getRegion().isEmpty()) {
+            json.writeStringProperty("region", address.getRegion());
+        }
+        json.writeStringProperty("postal_code", address.getPostalCode());
+        json.writeStringProperty("country", address.getCountry());
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,72 @@
+package larkspur.providers;
+
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import larkspur.rules.v1.Call;
+import larkspur.saga.Provider;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+
+/** The payment provider or the warehouse, over the API of docs/providers.md. Whatever is not certain is in doubt. */
+public final class HttpProvider implements Provider {
+    private static final String JSON = "application/json";
+
+    private final HttpClient client;
+    private final Duration timeout;
+
+    public HttpProvider(HttpClient client, Duration timeout) {
+        this.client = client;
+        this.timeout = timeout;
+    }
+
+    @Override
+    public void send(Call call, Consumer<Answer> callback) {
+        Headers headers = Headers.of("content-type", JSON, "idempotency-key", call.getKey());
+        exchange(
+                HttpRequest.post("/v1/" + call.getOperation(), headers, CallBodies.of(call)), Verdicts::read, callback);
+    }
+
+    @Override
+    public void close(Call call, Consumer<Answer> callback) {
+        HttpRequest lookup = HttpRequest.post("/v1/lookup", Headers.of("content-type", JSON), CallBodies.closing(call));
+        exchange(lookup, body -> Verdicts.find(body, call.getKey()), callback);
+    }
+
+    @Override
+    public void ping(String operation, Consumer<Boolean> callback) {
+        client.send(
+                HttpRequest.get("/v1/" + operation, Headers.NONE),
+                timeout,
+                result -> callback.accept(result instanceof HttpResponse response && response.status() == 200));
+    }
+
+    private void exchange(HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+        client.send(
+                request,
+                timeout,
+                result -> callback.accept(
+                        switch (result) {
+                            case HttpClient.NotSent(String cause) ->
+                                new Refused(request.path() + " was not sent: " + cause);
+                            case HttpClient.InDoubt(String cause) ->
+                                new InDoubt(request.path() + " was not answered: " + cause);
+                            case HttpResponse response ->
+                                switch (response.status()) {
+                                    case 200 -> reader.apply(response.body());
+                                    case 429 -> new Throttled();
+                                    case 503 -> new Refused(describe(request, response));
+                                    case 400 -> new Invalid(describe(request, response));
+                                    // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
+                                    default -> new InDoubt(describe(request, response));
+                                };
+                        }));
+    }
+
+    /** Leaves the body out: a provider may quote the payment token. */
+    private static String describe(HttpRequest request, HttpResponse response) {
+        return request.path() + " was answered " + response.status();
+    }
+}
