@@ -1,0 +1,35 @@
+package larkspur.load;
+
+import larkspur.load.v1.Exchange;
+
+/** What an answer tells a shopper, from the most telling to the least. */
+enum Outcome {
+    SUCCEEDED,
+    /** No answer, `unavailable` or `overloaded`: the request may be sent again. */
+    UNDECIDED,
+    /** No order exists under the key. */
+    REFUSED,
+    /** An answer that a correct cluster doesn't give to this load, such as a 400, 404 or 500. */
+    ERROR;
+
+    static Outcome of(Exchange exchange) {
+        return switch (exchange.getHttpStatus()) {
+            case 200, 202 -> SUCCEEDED;
+            case 0 -> UNDECIDED;
+            case 503 ->
+                exchange.getProblem().equals("backlog_full")
+                                || exchange.getProblem().equals("storage_full")
+                        ? REFUSED
+                        : UNDECIDED;
+            default -> ERROR;
+        };
+    }
+
+    /** A word for an answer that isn't a success. */
+    static String cause(Exchange exchange) {
+        if (exchange.getHttpStatus() == 0) {
+            return "no_answer";
+        }
+        return exchange.getProblem().isEmpty() ? "http_" + exchange.getHttpStatus() : exchange.getProblem();
+    }
+}

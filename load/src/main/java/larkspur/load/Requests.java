@@ -1,0 +1,109 @@
+package larkspur.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.net.URLEncoder;
+import larkspur.load.history.OrderJson;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Place;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Between the history's exchanges and the HTTP API. What is sent is made from what is recorded, so the two can't differ. */
+final class Requests {
+    private Requests() {}
+
+    static Headers bearer(String key) {
+        return Headers.of("authorization", "Bearer " + key);
+    }
+
+    static HttpRequest toHttp(Exchange exchange, Headers bearer) {
+        String orders = "/v1/customers/" + exchange.getCustomer() + "/orders";
+        return switch (exchange.getRequestCase()) {
+            case PLACE ->
+                HttpRequest.post(
+                        orders,
+                        bearer.with("content-type", "application/json")
+                                .with("idempotency-key", exchange.getPlace().getKey()),
+                        body(exchange.getPlace()));
+            case READ ->
+                HttpRequest.get(
+                        orders + "/" + URLEncoder.encode(exchange.getRead().getOrderId(), UTF_8), bearer);
+            case LIST -> {
+                String cursor = exchange.getList().getCursor();
+                yield HttpRequest.get(
+                        orders + "?limit=" + exchange.getList().getLimit()
+                                + (cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8)),
+                        bearer);
+            }
+            case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
+        };
+    }
+
+    static void addAnswer(HttpClient.Result result, Exchange.Builder exchange) {
+        switch (result) {
+            case HttpClient.NotSent(String cause) -> exchange.setFailure("not sent: " + cause);
+            case HttpClient.InDoubt(String cause) -> exchange.setFailure(cause);
+            case HttpResponse response -> {
+                try {
+                    addBody(response, exchange);
+                    exchange.setHttpStatus(response.status())
+                            .setReplayed("true".equals(response.headers().get("idempotent-replayed")));
+                } catch (JacksonException e) {
+                    exchange.clearOrders()
+                            .setFailure("unreadable " + response.status() + ": " + e.getOriginalMessage());
+                }
+            }
+        }
+    }
+
+    private static void addBody(HttpResponse response, Exchange.Builder exchange) {
+        if (response.status() / 100 != 2) {
+            exchange.setProblem(
+                    JsonMapper.shared().readTree(response.body()).path("code").asString(""));
+        } else if (exchange.hasList()) {
+            OrderJson.page(response.body(), exchange);
+        } else {
+            exchange.addOrders(OrderJson.order(response.body()));
+        }
+    }
+
+    private static byte[] body(Place place) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+        try (JsonGenerator out = JsonMapper.shared().createGenerator(bytes)) {
+            out.writeStartObject().writeArrayPropertyStart("lines");
+            for (Contents.Line line : place.getContents().getLinesList()) {
+                out.writeStartObject()
+                        .writeStringProperty("sku", line.getSku())
+                        .writeNumberProperty("quantity", line.getQuantity())
+                        .writeNumberProperty("unit_price", line.getUnitPrice())
+                        .writeEndObject();
+            }
+            Contents.Address address = place.getContents().getShipTo();
+            out.writeEndArray()
+                    .writeStringProperty("currency", place.getContents().getCurrency())
+                    .writeStringProperty("payment_token", place.getPaymentToken())
+                    .writeObjectPropertyStart("ship_to")
+                    .writeStringProperty("name", address.getName())
+                    .writeStringProperty("line1", address.getLine1())
+                    .writeStringProperty("city", address.getCity())
+                    .writeStringProperty("postal_code", address.getPostalCode())
+                    .writeStringProperty("country", address.getCountry());
+            if (!address.getLine2().isEmpty()) {
+                out.writeStringProperty("line2", address.getLine2());
+            }
+            if (!address.getRegion().isEmpty()) {
+                out.writeStringProperty("region", address.getRegion());
+            }
+            out.writeEndObject().writeEndObject();
+        }
+        return bytes.toByteArray();
+    }
+}

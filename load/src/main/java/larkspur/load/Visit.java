@@ -1,0 +1,24 @@
+package larkspur.load;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import larkspur.load.v1.Place;
+
+/**
+ * All that one shopper means to do.
+ *
+ * @param duplicateAfter when the order is sent again through another node, counted from when it was due
+ */
+record Visit(String customer, Place place, Optional<Duration> duplicateAfter, List<Look> looks) {
+    /** @param after counted from the order's acceptance */
+    record Look(Kind kind, Duration after, boolean throughOtherNode) {}
+
+    enum Kind {
+        ORDER,
+        /** The first page of the list. */
+        LIST,
+        /** Several small pages, by their cursors. */
+        WALK
+    }
+}

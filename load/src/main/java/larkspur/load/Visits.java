@@ -1,0 +1,142 @@
+package larkspur.load;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Place;
+import org.apache.commons.rng.UniformRandomProvider;
+import org.apache.commons.rng.sampling.distribution.GuideTableDiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+import org.apache.commons.rng.sampling.distribution.SharedStateDiscreteSampler;
+
+/** Draws a workload's shoppers. Each depends only on the seed and its number, so any thread can draw any of them. */
+final class Visits {
+    /** Longer than 99% of orders live on flash, so that looks catch every step and most orders are seen final. */
+    private static final Duration LOOKING = Duration.ofSeconds(4);
+
+    private static final double WALK_SHARE = 0.1;
+    private static final HexFormat HEX = HexFormat.of();
+
+    private final Workload workload;
+    private final long firstSeed;
+    private final SharedStateDiscreteSampler customers;
+    private final SharedStateDiscreteSampler skus;
+    private final SharedStateDiscreteSampler extraLines;
+    private final List<String> saleSkus;
+
+    Visits(Workload workload, long seed) {
+        this.workload = workload;
+        // The name takes part, or two workloads with one seed would send different orders under the same keys.
+        SplittableRandom random =
+                new SplittableRandom(seed ^ (long) workload.name().hashCode() << 32);
+        firstSeed = random.nextLong();
+        customers = RejectionInversionZipfSampler.of(
+                random::nextLong,
+                workload.customers().count(),
+                workload.customers().zipf());
+        skus = RejectionInversionZipfSampler.of(
+                random::nextLong, workload.skus().count(), workload.skus().zipf());
+        extraLines = GuideTableDiscreteSampler.of(
+                random::nextLong,
+                workload.lineWeights().stream().mapToDouble(Double::doubleValue).toArray());
+        // Each run has a sale of its own, so that the releases of an earlier one can't restock it.
+        String sale = "SALE-" + HEX.withUpperCase().toHexDigits(random.nextInt()) + "-";
+        saleSkus = IntStream.rangeClosed(1, workload.skus().onSale())
+                .mapToObj(i -> sale + i)
+                .toList();
+    }
+
+    List<String> sellingOut() {
+        return saleSkus.subList(0, workload.skus().sellingOut());
+    }
+
+    /** How many units of one sale SKU so many orders are expected to take and keep. */
+    long saleUnits(long orders) {
+        double kept = 1 - workload.declinedShare() - workload.undeliverableShare();
+        return Math.round(orders * kept * workload.skus().saleShare() / saleSkus.size());
+    }
+
+    Visit draw(long number) {
+        UniformRandomProvider random = new SplittableRandom(firstSeed + number)::nextLong;
+        String customer = random.nextDouble() < workload.customers().hotShare()
+                ? "reseller-" + (1 + random.nextInt(workload.customers().hotAccounts()))
+                : "customer-" + customers.withUniformRandomProvider(random).sample();
+        Contents.Builder contents = Contents.newBuilder().setCurrency("USD").addAllLines(lines(random));
+        String tokenPrefix = "tok";
+        for (Workload.Mark mark : workload.marks()) {
+            if (random.nextDouble() < mark.share() || mark.order() == number + 1) {
+                customer = mark.customer().isEmpty() ? customer : mark.customer();
+                tokenPrefix = mark.tokenPrefix().isEmpty() ? tokenPrefix : mark.tokenPrefix();
+                if (!mark.skuPrefix().isEmpty()) {
+                    contents.setLines(contents.getLinesCount() - 1, line(mark.skuPrefix() + random.nextInt(1_000), 1));
+                }
+            }
+        }
+        Contents.Address.Builder address = Addresses.of(customer);
+        double fate = random.nextDouble();
+        if (fate < workload.declinedShare()) {
+            tokenPrefix = tokenPrefix.equals("tok") ? "tok_decline" : tokenPrefix;
+        } else if (fate < workload.declinedShare() + workload.undeliverableShare()) {
+            address.setPostalCode("00000");
+        }
+        Place place = Place.newBuilder()
+                .setKey(new UUID(random.nextLong(), random.nextLong()).toString())
+                .setPaymentToken(
+                        tokenPrefix + "_" + HEX.toHexDigits(random.nextLong()) + HEX.toHexDigits(random.nextInt()))
+                .setContents(contents.setShipTo(address))
+                .build();
+        return new Visit(customer, place, duplicateAfter(random), looks(random));
+    }
+
+    private List<Contents.Line> lines(UniformRandomProvider random) {
+        int count = 1 + extraLines.withUniformRandomProvider(random).sample();
+        List<Contents.Line> lines = new ArrayList<>(count);
+        if (random.nextDouble() < workload.skus().saleShare()) {
+            lines.add(line(saleSkus.get(random.nextInt(saleSkus.size())), 1));
+        }
+        SharedStateDiscreteSampler ranks = skus.withUniformRandomProvider(random);
+        while (lines.size() < count) {
+            lines.add(line("SKU-" + ranks.sample(), random.nextInt(6) == 0 ? random.nextInt(2, 5) : 1));
+        }
+        return lines;
+    }
+
+    private static Contents.Line line(String sku, int quantity) {
+        return Contents.Line.newBuilder()
+                .setSku(sku)
+                .setQuantity(quantity)
+                .setUnitPrice(299 + 100L * Math.floorMod(sku.hashCode(), 150))
+                .build();
+    }
+
+    /** Half race the original, as a double click does. */
+    private Optional<Duration> duplicateAfter(UniformRandomProvider random) {
+        return random.nextDouble() < workload.duplicateShare()
+                ? Optional.of(random.nextBoolean() ? Duration.ZERO : sometime(random))
+                : Optional.empty();
+    }
+
+    private List<Visit.Look> looks(UniformRandomProvider random) {
+        Workload.Reads reads = workload.reads();
+        List<Visit.Look> looks = new ArrayList<>(reads.perOrder());
+        for (int i = 0; i < reads.perOrder(); i++) {
+            Visit.Kind kind = Visit.Kind.ORDER;
+            if (random.nextDouble() < reads.listShare()) {
+                kind = random.nextDouble() < WALK_SHARE ? Visit.Kind.WALK : Visit.Kind.LIST;
+            }
+            looks.add(new Visit.Look(
+                    kind, i == 0 ? Duration.ZERO : sometime(random), random.nextDouble() < reads.otherNodeShare()));
+        }
+        return looks;
+    }
+
+    private static Duration sometime(UniformRandomProvider random) {
+        return Duration.ofMillis(random.nextLong(1, LOOKING.toMillis()));
+    }
+}
