@@ -1,0 +1,9 @@
+package larkspur.api;
+
+/** Who may use a route. */
+enum Access {
+    ANYONE,
+    EITHER_KEY,
+    STOREFRONT,
+    OPERATOR
+}

@@ -1,0 +1,53 @@
+package larkspur.api;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Request;
+import tools.jackson.core.JsonGenerator;
+
+/** The record of what operators did. */
+final class ActionEndpoints {
+    private final Shards shards;
+
+    ActionEndpoints(Shards shards) {
+        this.shards = shards;
+    }
+
+    Runnable list(Call call) {
+        int limit = call.query().limit();
+        return () -> shards.askAll(
+                Request.newBuilder().setReadActions(limit),
+                answers -> call.ok(json -> {
+                    List<Action> all = answers.all(reply -> reply.getActions().getActionsList());
+                    Json.objects(json, "actions", latest(all, limit), ActionEndpoints::write);
+                    Json.numbers(json, "unanswered_shards", answers.unanswered());
+                }));
+    }
+
+    /** Every shard records the start and the stop of a job, each at its own time. They are shown once. */
+    private static List<Action> latest(List<Action> all, int limit) {
+        Set<Action> shown = new HashSet<>();
+        return all.stream()
+                .sorted(Comparator.comparingLong(Action::getAt).reversed())
+                .filter(action -> !action.hasJob()
+                        || shown.add(action.toBuilder().clearAt().build()))
+                .limit(limit)
+                .toList();
+    }
+
+    private static void write(JsonGenerator json, Action action) {
+        Json.time(json, "at", action.getAt());
+        json.writeStringProperty("verb", Json.name(action.getVerb()));
+        Json.text(json, "customer", action.getOrder().getCustomer());
+        Json.text(json, "order", action.getOrder().getId());
+        Json.text(json, "job", action.getJob().getId());
+        if (action.hasJob()) {
+            Json.object(json, "filter", action.getJob().getFilter(), Filters::write);
+        } else {
+            json.writeNullProperty("filter");
+        }
+    }
+}

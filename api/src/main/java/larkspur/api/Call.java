@@ -1,0 +1,102 @@
+package larkspur.api;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import larkspur.transport.Exchange;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpResponse;
+import tools.jackson.core.JsonGenerator;
+
+/** One request as an endpoint sees it: its input, and the ways to answer it. */
+final class Call {
+    private static final String JSON = "application/json";
+
+    private final Exchange exchange;
+    private final RequestMetrics metrics;
+    private final RandomGenerator random;
+    private final long startNanos;
+    private String metricName = RequestMetrics.UNROUTED;
+    private List<String> template = List.of();
+    private List<String> path = List.of();
+    private Query query = Query.NONE;
+
+    Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
+        this.exchange = exchange;
+        this.metrics = metrics;
+        this.random = random;
+        this.startNanos = metrics.nowNanos();
+    }
+
+    Route find(Router router) {
+        path = Router.split(exchange.request().path());
+        Route route = router.find(exchange.request().method(), path);
+        template = route.segments();
+        metricName = route.name();
+        return route;
+    }
+
+    /** Probes and scrapers add parameters of their own, so the open routes ignore theirs. */
+    void readQuery(Route route) {
+        if (route.access() != Access.ANYONE) {
+            query = Query.parse(exchange.request().query(), route.parameters());
+        }
+        if (!query.text("wait").isEmpty()) {
+            metricName += "?wait";
+        }
+    }
+
+    Headers headers() {
+        return exchange.request().headers();
+    }
+
+    Query query() {
+        return query;
+    }
+
+    String customer() {
+        return Customers.check(segment("{customer}"));
+    }
+
+    String id() {
+        return segment("{id}");
+    }
+
+    /** A body with no content type is taken for JSON. A charset is ignored, as RFC 8259 says. */
+    JsonInput json() {
+        String type = headers().get("content-type");
+        if (type != null && !type.equals(JSON) && !type.split(";", 2)[0].trim().equalsIgnoreCase(JSON)) {
+            throw unsupported("Content-Type", JSON, type);
+        }
+        String encoding = headers().get("content-encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw unsupported("Content-Encoding", "left out", encoding);
+        }
+        return new JsonInput(exchange.request().body());
+    }
+
+    void ok(Consumer<JsonGenerator> fields) {
+        respond(Json.response(200, fields));
+    }
+
+    void fail(Problem problem) {
+        respond(problem.toResponse(random));
+    }
+
+    void respond(HttpResponse response) {
+        metrics.record(metricName, response.status(), startNanos);
+        exchange.respond(response);
+    }
+
+    private String segment(String placeholder) {
+        return path.get(template.indexOf(placeholder));
+    }
+
+    private static Problem unsupported(String header, String expected, String given) {
+        return new Problem(
+                        415,
+                        "unsupported_media_type",
+                        header + " must be " + expected + ", not " + Problem.echo(given) + ".")
+                .in(header);
+    }
+}

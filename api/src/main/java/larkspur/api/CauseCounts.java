@@ -1,0 +1,49 @@
+package larkspur.api;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import larkspur.intake.v1.Causes.Cause;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Request;
+import tools.jackson.core.JsonGenerator;
+
+/** How many dead letters the cluster has of each cause, the largest first. */
+record CauseCounts(List<Cause> causes) {
+    /** Answers with the counts, or with 503 unless every shard gives its own. */
+    static void answer(
+            Call call, Shards shards, DeadLetterFilter filter, BiConsumer<JsonGenerator, CauseCounts> fields) {
+        shards.askAll(Request.newBuilder().setCountDeadLetters(filter), answers -> {
+            if (answers.complete()) {
+                CauseCounts counts = sum(answers.all(reply -> reply.getCauses().getCausesList()));
+                call.ok(json -> {
+                    fields.accept(json, counts);
+                    Json.objects(json, "causes", counts.causes(), CauseCounts::write);
+                });
+            } else {
+                call.fail(answers.incomplete("their dead letters can't be counted"));
+            }
+        });
+    }
+
+    long total() {
+        return causes.stream().mapToLong(Cause::getCount).sum();
+    }
+
+    private static CauseCounts sum(List<Cause> parts) {
+        Map<Cause, Long> sums = new LinkedHashMap<>();
+        parts.forEach(part -> sums.merge(part.toBuilder().clearCount().build(), part.getCount(), Long::sum));
+        return new CauseCounts(sums.entrySet().stream()
+                .map(sum -> sum.getKey().toBuilder().setCount(sum.getValue()).build())
+                .sorted(Comparator.comparingLong(Cause::getCount).reversed())
+                .toList());
+    }
+
+    private static void write(JsonGenerator json, Cause cause) {
+        json.writeStringProperty("service", cause.getService());
+        Json.reason(json, cause.getReason());
+        json.writeNumberProperty("count", cause.getCount());
+    }
+}

@@ -1,0 +1,82 @@
+package larkspur.api;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import larkspur.api.v1.NodeReport;
+import larkspur.platform.Buckets;
+import larkspur.platform.Loop;
+import tools.jackson.core.JsonGenerator;
+
+/** What the cluster looks like, and whether this node is well. */
+final class ClusterEndpoints {
+    private final Loop loop;
+    private final Cluster cluster;
+    private final Shards shards;
+
+    ClusterEndpoints(Loop loop, Cluster cluster, Shards shards) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.shards = shards;
+    }
+
+    Runnable status(Call call) {
+        return () -> new Census(cluster, call).take(loop, shards);
+    }
+
+    Runnable topology(Call call) {
+        return () -> call.ok(json -> {
+            List<String> urls = cluster.nodeUrls();
+            json.writeNumberProperty("buckets", Buckets.COUNT);
+            Json.objects(
+                    json,
+                    "nodes",
+                    upTo(urls.size()),
+                    (out, node) -> out.writeNumberProperty("id", node).writeStringProperty("url", urls.get(node)));
+            Json.objects(json, "shards", upTo(cluster.shards()), this::writeShard);
+        });
+    }
+
+    Runnable health(Call call) {
+        return () -> call.ok(json -> json.writeStringProperty("status", "ok"));
+    }
+
+    Runnable readiness(Call call) {
+        return () -> cluster.report(cluster.self(), report -> answerReadiness(call, report));
+    }
+
+    static List<Integer> upTo(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+
+    private static void answerReadiness(Call call, Optional<NodeReport> report) {
+        if (report.isEmpty()) {
+            call.fail(Problem.unavailable("The node can't report on its replicas."));
+            return;
+        }
+        List<String> behind = report.get().getReplicasList().stream()
+                .filter(replica -> !replica.getReady())
+                .map(replica -> replica.getService() + " of shard " + replica.getShard()
+                        + (replica.getWaitingForCount() == 0
+                                ? ""
+                                : " (waiting for nodes " + replica.getWaitingForList() + ")"))
+                .toList();
+        if (behind.isEmpty()) {
+            call.ok(json -> json.writeStringProperty("status", "ready"));
+        } else {
+            call.fail(Problem.unavailable("These replicas have not caught up: " + String.join(", ", behind) + "."));
+        }
+    }
+
+    private void writeShard(JsonGenerator json, int shard) {
+        json.writeNumberProperty("shard", shard)
+                .writeNumberProperty("first_bucket", firstBucket(shard))
+                .writeNumberProperty("last_bucket", firstBucket(shard + 1) - 1);
+        Json.numbers(json, "nodes", cluster.nodesOf(shard));
+    }
+
+    /** The inverse of {@link Buckets#shardOf}. */
+    private long firstBucket(int shard) {
+        return Math.ceilDiv((long) shard * Buckets.COUNT, cluster.shards());
+    }
+}

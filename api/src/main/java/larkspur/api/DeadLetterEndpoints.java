@@ -1,0 +1,178 @@
+package larkspur.api;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import larkspur.intake.v1.DeadLetter;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.DeadLetterPage;
+import larkspur.intake.v1.ListDeadLetters;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Request;
+import larkspur.platform.Loop;
+import tools.jackson.core.JsonGenerator;
+
+/** Lists, counts and shows the whole cluster's dead letters. */
+final class DeadLetterEndpoints {
+    /** Safe in a URL, and in no customer's id. */
+    private static final String ID_SEPARATOR = "~";
+
+    private final Loop loop;
+    private final Shards shards;
+
+    DeadLetterEndpoints(Loop loop, Shards shards) {
+        this.loop = loop;
+        this.shards = shards;
+    }
+
+    Runnable list(Call call) {
+        Page page = new Page(call, Filters.read(call.query()), call.query().limit());
+        Cursor start = Cursor.parse(call.query().text("cursor"), shards.count());
+        return () -> page.fillFrom(start);
+    }
+
+    Runnable causes(Call call) {
+        DeadLetterFilter filter = Filters.read(call.query());
+        return () -> CauseCounts.answer(
+                call, shards, filter, (json, counts) -> json.writeNumberProperty("total", counts.total()));
+    }
+
+    Runnable read(Call call) {
+        String[] parts = call.id().split(ID_SEPARATOR, 3);
+        if (parts.length != 3
+                || !Filters.SERVICES.contains(parts[0])
+                || !Customers.ID.matcher(parts[1]).matches()) {
+            throw Problem.notFound("That is not a dead letter's id, which has the form service~customer~order.");
+        }
+        OrderName name =
+                OrderName.newBuilder().setCustomer(parts[1]).setId(parts[2]).build();
+        ListDeadLetters.Builder one = ListDeadLetters.newBuilder()
+                .setFilter(DeadLetterFilter.newBuilder().setService(parts[0]))
+                .setOrder(name)
+                .setLimit(1);
+        int shard = shards.of(name.getCustomer());
+        return () ->
+                shards.ask(shard, Request.newBuilder().setReadDeadLetters(one), Duration.ZERO, call::fail, reply -> {
+                    if (reply.getDeadLetters().getDeadLettersCount() == 0) {
+                        call.fail(Problem.notFound(
+                                "There is no such dead letter. It may have been replayed or cancelled."));
+                    } else {
+                        answerWithOrder(call, shard, reply.getDeadLetters().getDeadLetters(0));
+                    }
+                });
+    }
+
+    private void answerWithOrder(Call call, int shard, DeadLetter letter) {
+        Request.Builder read =
+                Request.newBuilder().setRead(ReadOrder.newBuilder().setOrder(letter.getOrder()));
+        shards.ask(
+                shard,
+                read,
+                Duration.ZERO,
+                call::fail,
+                reply -> call.ok(json -> {
+                    Json.object(json, "dead_letter", letter, DeadLetterEndpoints::write);
+                    Json.object(json, "order", reply.getOrder(), OrderJson::write);
+                }));
+    }
+
+    private static void write(JsonGenerator json, DeadLetter letter) {
+        OrderName order = letter.getOrder();
+        json.writeStringProperty(
+                        "id", String.join(ID_SEPARATOR, letter.getService(), order.getCustomer(), order.getId()))
+                .writeStringProperty("service", letter.getService())
+                .writeStringProperty("customer", order.getCustomer())
+                .writeStringProperty("order", order.getId());
+        Json.reason(json, letter.getReason());
+        Json.text(json, "error", letter.getError());
+        Json.time(json, "parked_at", letter.getParkedAt());
+    }
+
+    /** A shard, and that shard's own cursor. */
+    private record Cursor(int shard, ByteString within) {
+        static Cursor parse(String text, int shards) {
+            if (text.isEmpty()) {
+                return new Cursor(0, ByteString.EMPTY);
+            }
+            String[] parts = text.split("_", 2);
+            try {
+                int shard = Integer.parseInt(parts[0]);
+                if (parts.length == 2 && shard >= 0 && shard < shards) {
+                    return new Cursor(
+                            shard, ByteString.copyFrom(Base64.getUrlDecoder().decode(parts[1])));
+                }
+            } catch (IllegalArgumentException e) {
+                throw Problem.badCursor();
+            }
+            throw Problem.badCursor();
+        }
+
+        String text() {
+            return shard + "_" + Base64.getUrlEncoder().withoutPadding().encodeToString(within.toByteArray());
+        }
+    }
+
+    /** Takes letters from one shard after another. Once full it looks for one more, so that no cursor leads to an empty page. */
+    private final class Page {
+        private final Call call;
+        private final DeadLetterFilter filter;
+        private final int limit;
+        private final List<DeadLetter> letters = new ArrayList<>();
+
+        Page(Call call, DeadLetterFilter filter, int limit) {
+            this.call = call;
+            this.filter = filter;
+            this.limit = limit;
+        }
+
+        void fillFrom(Cursor at) {
+            ListDeadLetters.Builder request = ListDeadLetters.newBuilder()
+                    .setFilter(filter)
+                    .setLimit(Math.max(1, limit - letters.size()))
+                    .setCursor(at.within());
+            shards.ask(
+                    at.shard(),
+                    Request.newBuilder().setReadDeadLetters(request),
+                    Duration.ZERO,
+                    problem -> failed(at, problem),
+                    reply -> take(at, reply.getDeadLetters()));
+        }
+
+        private void take(Cursor at, DeadLetterPage part) {
+            if (isFull() && part.getDeadLettersCount() > 0) {
+                answer(at.text());
+                return;
+            }
+            letters.addAll(part.getDeadLettersList());
+            if (!part.getNextCursor().isEmpty()) {
+                answer(new Cursor(at.shard(), part.getNextCursor()).text());
+            } else if (at.shard() + 1 == shards.count()) {
+                answer("");
+            } else {
+                loop.execute(() -> fillFrom(new Cursor(at.shard() + 1, ByteString.EMPTY)));
+            }
+        }
+
+        private void failed(Cursor at, Problem problem) {
+            if (isFull()) {
+                answer(at.text());
+            } else {
+                call.fail(problem);
+            }
+        }
+
+        private boolean isFull() {
+            return letters.size() >= limit;
+        }
+
+        private void answer(String nextCursor) {
+            call.ok(json -> {
+                Json.objects(json, "dead_letters", letters, DeadLetterEndpoints::write);
+                Json.text(json, "next_cursor", nextCursor);
+            });
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package larkspur.api;
+
+import static larkspur.api.Access.ANYONE;
+import static larkspur.api.Access.EITHER_KEY;
+import static larkspur.api.Access.OPERATOR;
+import static larkspur.api.Access.STOREFRONT;
+import static larkspur.api.Route.get;
+import static larkspur.api.Route.post;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import larkspur.intake.v1.Verb;
+import larkspur.platform.Loop;
+import larkspur.transport.Exchange;
+import larkspur.transport.HttpHandler;
+import larkspur.transport.HttpResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's HTTP API: its routes, and the way of a request to one of them. docs/api.md describes it for callers. */
+public final class HttpApi implements HttpHandler {
+    /** The limit to give the server. */
+    public static final int MAX_BODY_BYTES = 64 << 10;
+
+    private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
+
+    private final Keys keys;
+    private final RandomGenerator random;
+    private final RequestMetrics metrics;
+    private final Router router;
+
+    /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
+    public HttpApi(
+            Loop loop,
+            Cluster cluster,
+            String storefrontKey,
+            String operatorKey,
+            RandomGenerator random,
+            PrometheusMeterRegistry registry) {
+        this.keys = new Keys(storefrontKey, operatorKey);
+        this.random = random;
+        this.metrics = new RequestMetrics(loop, registry);
+
+        Shards shards = new Shards(cluster);
+        OrderEndpoints orders = new OrderEndpoints(shards);
+        DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
+        ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
+        HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
+        List<Route> routes = new ArrayList<>(List.of(
+                get("/v1/customers/{customer}/orders/{id}", EITHER_KEY, orders::read, "after_version", "wait"),
+                post("/v1/customers/{customer}/orders", STOREFRONT, orders::place),
+                get("/v1/customers/{customer}/orders", EITHER_KEY, orders::list, "limit", "cursor"),
+                post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
+                post("/v1/customers/{customer}/orders/{id}/cancel", OPERATOR, orders::cancel),
+                get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
+                get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
+                get("/v1/dead-letters/{id}", OPERATOR, letters::read),
+                get("/v1/actions", OPERATOR, new ActionEndpoints(shards)::list, "limit"),
+                get("/v1/cluster", OPERATOR, nodes::status),
+                get("/v1/topology", EITHER_KEY, nodes::topology),
+                get("/healthz", ANYONE, nodes::health),
+                get("/readyz", ANYONE, nodes::readiness),
+                get("/metrics", ANYONE, call -> () -> call.respond(metrics.scrape())),
+                get("/openapi.json", ANYONE, call -> () -> call.respond(openApi))));
+        for (JobEndpoints jobs : List.of(
+                new JobEndpoints(shards, random, Verb.REPLAY, "/v1/replays"),
+                new JobEndpoints(shards, random, Verb.CANCEL, "/v1/cancellations"))) {
+            routes.add(post(jobs.path, OPERATOR, jobs::start, "dry_run"));
+            routes.add(get(jobs.path, OPERATOR, jobs::list));
+            routes.add(get(jobs.path + "/{id}", OPERATOR, jobs::read));
+            routes.add(post(jobs.path + "/{id}/stop", OPERATOR, jobs::stop));
+        }
+        this.router = new Router(routes);
+    }
+
+    @Override
+    public void handle(Exchange exchange) {
+        Call call = new Call(exchange, metrics, random);
+        Runnable work;
+        try {
+            Route route = call.find(router);
+            keys.check(call.headers().get("authorization"), route.access());
+            call.readQuery(route);
+            work = route.endpoint().prepare(call);
+        } catch (Problem problem) {
+            work = () -> call.fail(problem);
+        } catch (RuntimeException bug) {
+            // Only input has been read so far. No state can be half changed, so odd input need not halt the node.
+            LOG.error("Failed to read a request", bug);
+            work = () -> call.fail(new Problem(500, "internal_error", "The node failed to read the request."));
+        }
+        work.run();
+    }
+
+    @Override
+    public HttpResponse refuse(int status, String cause) {
+        metrics.record(RequestMetrics.UNROUTED, status, metrics.nowNanos());
+        return Problem.unreadable(status, cause).toResponse(random);
+    }
+
+    List<Route> routes() {
+        return router.routes();
+    }
+
+    private static byte[] resource(String name) {
+        try (InputStream in = HttpApi.class.getResourceAsStream(name)) {
+            return in.readAllBytes();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

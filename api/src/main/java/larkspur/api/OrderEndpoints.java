@@ -1,0 +1,107 @@
+package larkspur.api;
+
+import java.time.Duration;
+import java.util.function.Function;
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.transport.HttpResponse;
+
+/** The requests about one customer's orders, each of which is one question to that customer's shard. */
+final class OrderEndpoints {
+    private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+
+    private final Shards shards;
+
+    OrderEndpoints(Shards shards) {
+        this.shards = shards;
+    }
+
+    Runnable place(Call call) {
+        String customer = call.customer();
+        String key = IdempotencyKey.read(call.headers());
+        if (key == null) {
+            throw Problem.invalid(
+                    IdempotencyKey.NAME, "is missing: send a new one with each order, and the same with each retry");
+        }
+        PlaceOrder.Builder order =
+                OrderInput.read(call.json()).setCustomer(customer).setIdempotencyKey(key);
+        return ask(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, reply -> {
+            HttpResponse accepted = accepted(reply);
+            return reply.getRepeated() ? accepted.with("idempotent-replayed", "true") : accepted;
+        });
+    }
+
+    Runnable read(Call call) {
+        OrderName name = name(call);
+        ReadOrder.Builder read = ReadOrder.newBuilder()
+                .setOrder(name)
+                .setAfterVersion(call.query().number("after_version", 0, JsonInput.MAX_SAFE_INTEGER, 0));
+        Duration wait = call.query().duration("wait", MAX_WAIT);
+        return ask(
+                call,
+                name.getCustomer(),
+                Request.newBuilder().setRead(read),
+                wait,
+                reply -> order(200, reply.getOrder()));
+    }
+
+    Runnable list(Call call) {
+        ListOrders.Builder list = ListOrders.newBuilder()
+                .setCustomer(call.customer())
+                .setLimit(call.query().limit())
+                .setCursor(call.query().text("cursor"));
+        return ask(call, list.getCustomer(), Request.newBuilder().setList(list), Duration.ZERO, OrderEndpoints::page);
+    }
+
+    Runnable replay(Call call) {
+        return ask(
+                call,
+                call.customer(),
+                Request.newBuilder().setReplay(name(call)),
+                Duration.ZERO,
+                OrderEndpoints::accepted);
+    }
+
+    Runnable cancel(Call call) {
+        return ask(
+                call,
+                call.customer(),
+                Request.newBuilder().setCancel(name(call)),
+                Duration.ZERO,
+                OrderEndpoints::accepted);
+    }
+
+    private Runnable ask(
+            Call call, String customer, Request.Builder request, Duration wait, Function<Reply, HttpResponse> answer) {
+        return () ->
+                shards.ask(shards.of(customer), request, wait, call::fail, reply -> call.respond(answer.apply(reply)));
+    }
+
+    private static OrderName name(Call call) {
+        return OrderName.newBuilder()
+                .setCustomer(call.customer())
+                .setId(call.id())
+                .build();
+    }
+
+    private static HttpResponse accepted(Reply reply) {
+        Order order = reply.getOrder();
+        return order(202, order).with("location", "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId());
+    }
+
+    private static HttpResponse order(int status, Order order) {
+        return Json.response(status, json -> OrderJson.write(json, order));
+    }
+
+    private static HttpResponse page(Reply reply) {
+        return Json.response(200, json -> {
+            Json.objects(json, "orders", reply.getOrders().getOrdersList(), OrderJson::write);
+            Json.text(json, "next_cursor", reply.getOrders().getNextCursor());
+        });
+    }
+}

@@ -1,0 +1,139 @@
+package larkspur.api;
+
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import larkspur.intake.v1.Refusal;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
+
+/** An error in RFC 9457's form. Thrown only to leave the reading of a request, so it has no stack trace. */
+final class Problem extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_ECHO_CHARS = 200;
+    private static final Pattern UNPRINTABLE = Pattern.compile("\\p{C}");
+    private static final Map<Integer, String> TITLES = Map.ofEntries(
+            Map.entry(400, "Bad Request"),
+            Map.entry(401, "Unauthorized"),
+            Map.entry(403, "Forbidden"),
+            Map.entry(404, "Not Found"),
+            Map.entry(405, "Method Not Allowed"),
+            Map.entry(408, "Request Timeout"),
+            Map.entry(409, "Conflict"),
+            Map.entry(413, "Content Too Large"),
+            Map.entry(414, "URI Too Long"),
+            Map.entry(415, "Unsupported Media Type"),
+            Map.entry(422, "Unprocessable Content"),
+            Map.entry(431, "Request Header Fields Too Large"),
+            Map.entry(500, "Internal Server Error"),
+            Map.entry(503, "Service Unavailable"));
+
+    private final int status;
+    private final String code;
+    private @Nullable String field;
+    private transient Headers headers =
+            Headers.of("content-type", "application/problem+json", "cache-control", "no-store");
+    private int minRetrySeconds;
+    private int maxRetrySeconds;
+
+    Problem(int status, String code, String detail) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.code = code;
+    }
+
+    /** The cause continues a sentence that begins with the field's name. */
+    static Problem invalid(String field, String cause) {
+        return new Problem(400, "invalid_request", echo(field) + " " + cause + ".").in(echo(field));
+    }
+
+    static Problem notFound(String detail) {
+        return new Problem(404, "not_found", detail);
+    }
+
+    static Problem unavailable(String detail) {
+        return new Problem(503, "unavailable", detail).retryAfter(1, 3);
+    }
+
+    static Problem unreadable(int status, String cause) {
+        return new Problem(
+                status, status == 400 ? "invalid_request" : status == 408 ? "request_timeout" : "too_large", cause);
+    }
+
+    static Problem of(Cluster.Undecided undecided) {
+        String advice = " Nothing is decided: send the request again, with the same Idempotency-Key if it has one.";
+        return switch (undecided) {
+            case OVERLOADED -> new Problem(503, "overloaded", "The cluster is overloaded." + advice).retryAfter(1, 3);
+            case UNAVAILABLE -> unavailable("A shard did not answer." + advice);
+        };
+    }
+
+    static Problem of(Refusal refusal) {
+        return switch (refusal) {
+            case NOT_FOUND -> notFound("This customer has no such order.");
+            case KEY_REUSED -> keyReused("an order");
+            case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
+            case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
+            case NOT_STUCK -> new Problem(409, "not_stuck", "Only a stuck order can be cancelled.");
+            case HOLD_EXPIRED ->
+                new Problem(
+                        409,
+                        "hold_expired",
+                        "The hold on the card has expired or is about to. Cancel the order instead.");
+            case BAD_CURSOR -> badCursor();
+            case UNRECOGNIZED -> unavailable("A newer node gave an answer that this one can't read.");
+        };
+    }
+
+    static Problem keyReused(String owner) {
+        return new Problem(422, "key_reused", "This Idempotency-Key belongs to " + owner + " with other content.")
+                .in(IdempotencyKey.NAME);
+    }
+
+    static Problem badCursor() {
+        return invalid("cursor", "must be the next_cursor of an earlier page");
+    }
+
+    /** Makes a caller's text fit to be quoted. */
+    static String echo(String text) {
+        String cut = text.length() > MAX_ECHO_CHARS ? text.substring(0, MAX_ECHO_CHARS) + "..." : text;
+        return UNPRINTABLE.matcher(cut).replaceAll("?");
+    }
+
+    private static Problem refused(String code, String cause) {
+        return new Problem(503, code, cause + " No order exists under this key.").retryAfter(5, 30);
+    }
+
+    Problem in(String field) {
+        this.field = field;
+        return this;
+    }
+
+    Problem with(String header, String value) {
+        headers = headers.with(header, value);
+        return this;
+    }
+
+    private Problem retryAfter(int minSeconds, int maxSeconds) {
+        minRetrySeconds = minSeconds;
+        maxRetrySeconds = maxSeconds;
+        return this;
+    }
+
+    /** Callers who were refused together are told different times, so that they don't come back together. */
+    HttpResponse toResponse(RandomGenerator random) {
+        HttpResponse response = new HttpResponse(
+                status,
+                headers,
+                Json.object(json -> json.writeStringProperty("type", "about:blank")
+                        .writeStringProperty("title", TITLES.get(status))
+                        .writeNumberProperty("status", status)
+                        .writeStringProperty("code", code)
+                        .writeStringProperty("detail", getMessage())
+                        .writeStringProperty("field", field)));
+        return maxRetrySeconds == 0
+                ? response
+                : response.with("retry-after", Integer.toString(random.nextInt(minRetrySeconds, maxRetrySeconds + 1)));
+    }
+}
