@@ -1,0 +1,130 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.CONTRACT;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.verify.evidence.CustomerEvidence;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Origin;
+import larkspur.verify.evidence.Outcome;
+import larkspur.verify.evidence.Requests;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.State;
+import larkspur.verify.evidence.Walk;
+import org.jspecify.annotations.Nullable;
+
+/** The API's own rules for an order's fields, its version and the pages of a list. */
+final class ApiRules {
+    private static final Set<String> STATUSES =
+            Set.of("pending", "stuck", "replaying", "confirmed", "rejected", "cancelled");
+    private static final Set<String> HOLDS = Set.of("none", "unknown", "held");
+    private static final Set<String> CHARGES = Set.of("uncharged", "charging", "charged", "failed");
+    private static final Set<String> WAITS =
+            Set.of("", "payment_unavailable", "warehouse_unavailable", "processing_error");
+    private static final Set<String> REJECTIONS = Set.of("payment_declined", "out_of_stock", "undeliverable");
+
+    private ApiRules() {}
+
+    static void check(OrderEvidence order, Findings findings) {
+        findings.count(CONTRACT, order.sightings().size());
+        Map<Long, State> byVersion = new HashMap<>();
+        for (State state : order.states()) {
+            String malformed = malformed(state.first(), order.origin());
+            if (malformed != null) {
+                findings.flag(CONTRACT, order, malformed + ": " + Words.of(state.first()));
+            }
+            State twin = byVersion.putIfAbsent(state.order().getVersion(), state);
+            if (twin != null) {
+                findings.flag(
+                        CONTRACT,
+                        order,
+                        "it changed %s without a new version: %s, and %s"
+                                .formatted(
+                                        differences(twin.order(), state.order()),
+                                        Words.of(twin.first()),
+                                        Words.of(state.first())));
+            }
+        }
+    }
+
+    static void check(CustomerEvidence customer, List<Walk> walks, Terms terms, Findings findings) {
+        Map<String, OrderEvidence> byId = new HashMap<>();
+        customer.orders().forEach(order -> byId.put(order.id(), order));
+        for (Walk walk : walks) {
+            for (Exchange page : walk.pages()) {
+                if (page.getList().getLimit() > 0
+                        && page.getOrdersCount() > page.getList().getLimit()) {
+                    findings.flag(
+                            CONTRACT,
+                            "customer %s: %s has more orders than its limit"
+                                    .formatted(customer.customer(), Words.of(page)));
+                }
+            }
+            List<SeenOrder> entries = walk.entries();
+            for (int i = 1; i < entries.size(); i++) {
+                OrderEvidence above = byId.get(entries.get(i - 1).getId());
+                OrderEvidence below = byId.get(entries.get(i).getId());
+                if (above != null
+                        && below != null
+                        && (terms.before(
+                                        entries.get(i - 1).getAcceptedMicros(),
+                                        entries.get(i).getAcceptedMicros())
+                                || wasSentAfter(below, above, terms))) {
+                    findings.flag(
+                            CONTRACT,
+                            above,
+                            "listed above the newer %s, in the pages that began with %s"
+                                    .formatted(below.id(), Words.of(walk.pages().getFirst())));
+                }
+            }
+        }
+    }
+
+    /** Only a key's first 202 shows that the history has the try which made the order. */
+    private static boolean wasSentAfter(OrderEvidence order, OrderEvidence other, Terms terms) {
+        Origin origin = order.origin();
+        return origin != null
+                && terms.before(other.firstSeenMicros(), origin.intent().firstSentMicros())
+                && origin.intent().tries(Outcome.ACCEPTED).stream().anyMatch(each -> !each.getReplayed());
+    }
+
+    private static @Nullable String malformed(Sighting sighting, @Nullable Origin origin) {
+        SeenOrder seen = sighting.order();
+        if (!STATUSES.contains(seen.getStatus())
+                || sighting.stepsDone() < 0
+                || !HOLDS.contains(seen.getHold())
+                || !CHARGES.contains(seen.getCharge())) {
+            return "its status, step, hold or charge is not one of the API's";
+        }
+        if (sighting.isFinal() != seen.getStep().equals("done")) {
+            return "the step must be done if the order is final, and only then";
+        }
+        if (sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
+            return "an order must leave uncharged if it is confirmed, and only then";
+        }
+        if (sighting.is("confirmed") && seen.getTrackingNumber().isEmpty()) {
+            return "it is confirmed without a tracking number";
+        }
+        if (!(sighting.is("rejected") ? REJECTIONS : WAITS).contains(seen.getReason())
+                || (seen.getCharge().equals("charged") && !seen.getReason().isEmpty())) {
+            return "its reason doesn't fit its status";
+        }
+        if (origin != null && seen.getTotal() != Requests.total(origin.request().getContents())) {
+            return "its total is " + seen.getTotal() + ", but its lines come to "
+                    + Requests.total(origin.request().getContents());
+        }
+        return null;
+    }
+
+    private static List<String> differences(SeenOrder one, SeenOrder other) {
+        return SeenOrder.getDescriptor().getFields().stream()
+                .filter(field -> !one.getField(field).equals(other.getField(field)))
+                .map(field -> field.getName())
+                .toList();
+    }
+}

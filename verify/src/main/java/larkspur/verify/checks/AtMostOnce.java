@@ -1,0 +1,116 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P13;
+import static larkspur.verify.checks.Promise.P3;
+import static larkspur.verify.checks.Promise.P4;
+import static larkspur.verify.checks.Promise.P5;
+
+import java.util.List;
+import java.util.Map;
+import larkspur.verify.evidence.Effect;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Origin;
+import larkspur.verify.evidence.Requests;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.Step;
+import larkspur.verify.v1.Call;
+import org.jspecify.annotations.Nullable;
+
+/** P3, P4 and P5: nothing is done twice, for one order or for one client key. */
+final class AtMostOnce {
+    private AtMostOnce() {}
+
+    static void check(OrderEvidence order, Terms terms, Findings findings) {
+        for (Step step : Step.values()) {
+            findings.count(promise(step), 1);
+            String twice = twice(order, step, terms);
+            if (twice != null) {
+                findings.flag(promise(step), order, twice);
+                Sighting end = order.end();
+                if (end != null && end.order().getReplays() > 0) {
+                    findings.flag(P13, order, "after a replay, " + twice);
+                }
+            }
+        }
+        checkUnits(order, findings);
+    }
+
+    /** The orders are all that came of one key. */
+    static void checkKey(List<OrderEvidence> orders, Findings findings) {
+        if (orders.size() < 2) {
+            return;
+        }
+        for (Step step : Step.values()) {
+            List<OrderEvidence> served = orders.stream()
+                    .filter(order -> !order.effects(step).isEmpty())
+                    .toList();
+            if (served.size() > 1) {
+                findings.flag(
+                        promise(step),
+                        served.get(1),
+                        "it has the same client key as order %s, and each got its own %s"
+                                .formatted(served.getFirst().id(), step.effect));
+            }
+        }
+    }
+
+    private static @Nullable String twice(OrderEvidence order, Step step, Terms terms) {
+        if (step == Step.PAYMENT && order.executed("capture").size() > 1) {
+            return "captured more than once: " + Words.of(order.executed("capture"));
+        }
+        List<Effect> effects = order.effects(step);
+        List<Call> undos = order.executed(step.undo);
+        if (undos.size() > 1
+                && undos.size() > effects.stream().map(Effect::undo).distinct().count()) {
+            return "one " + step.effect + " was undone more than once: " + Words.of(undos);
+        }
+        for (int i = 1; i < effects.size(); i++) {
+            Effect earlier = effects.get(i - 1);
+            Effect later = effects.get(i);
+            String both = Words.of(List.of(earlier.made(), later.made()));
+            if (step == Step.SHIPPING) {
+                return "booked twice: " + both;
+            }
+            // One provider's clock tells both times.
+            if (earlier.untilMicros() > later.fromMicros()) {
+                return "two " + step.effect + "s were live at once: " + both;
+            }
+            // An order that the audit saw open may have been replayed before the ledger was fetched.
+            Sighting end = order.end();
+            if (end != null
+                    && end.order().getReplays() < i
+                    && (end.isFinal() || terms.before(later.fromMicros(), end.sentMicros()))) {
+                return "a further " + step.effect + " with no replay to explain it: " + both;
+            }
+        }
+        return null;
+    }
+
+    private static void checkUnits(OrderEvidence order, Findings findings) {
+        Origin origin = order.origin();
+        if (origin == null) {
+            return;
+        }
+        Map<String, Long> ordered = Requests.units(origin.request().getContents());
+        for (Effect reservation : order.effects(Step.STOCK)) {
+            Requests.units(reservation.made()).forEach((sku, units) -> {
+                long wanted = ordered.getOrDefault(sku, 0L);
+                if (units > wanted) {
+                    findings.flag(
+                            P4,
+                            order,
+                            "%d of %s were ordered, but %s held %d"
+                                    .formatted(wanted, sku, Words.of(reservation.made()), units));
+                }
+            });
+        }
+    }
+
+    private static Promise promise(Step step) {
+        return switch (step) {
+            case PAYMENT -> P3;
+            case STOCK -> P4;
+            case SHIPPING -> P5;
+        };
+    }
+}

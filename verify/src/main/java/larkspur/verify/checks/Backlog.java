@@ -1,0 +1,88 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P8;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import larkspur.load.v1.Exchange;
+import larkspur.verify.evidence.CustomerEvidence;
+import larkspur.verify.evidence.Intent;
+import larkspur.verify.evidence.OrderEvidence;
+
+/**
+ * P8: nothing is refused while the backlog is under 90% of its limit. The evidence gives only a ceiling on the backlog,
+ * for each second: an order counts from its acceptance until an answer showed it at rest. So a refusal that is flagged was
+ * certainly early, and one that passes may have been.
+ */
+final class Backlog {
+    private static final long SECOND_MICROS = 1_000_000;
+
+    private final NavigableMap<Long, Long> changeBySecond = new TreeMap<>();
+    private final NavigableMap<Long, Long> refusalsBySecond = new TreeMap<>();
+    private long orders;
+
+    void check(CustomerEvidence customer, Terms terms, Findings findings) {
+        if (terms.backlogLimit() == null) {
+            return;
+        }
+        for (Intent intent : customer.intents()) {
+            findings.count(P8, intent.tries().size());
+            for (Exchange each : intent.tries()) {
+                if (each.getProblem().equals("backlog_full")) {
+                    refusalsBySecond.merge(each.getAnsweredMicros() / SECOND_MICROS, 1L, Long::sum);
+                }
+            }
+        }
+        // The margin covers the clocks, and a count that reaches intake a little late.
+        long marginSeconds = 2 + terms.clockError().toSeconds();
+        for (OrderEvidence order : customer.orders()) {
+            if (order.states().isEmpty()) {
+                continue;
+            }
+            orders++;
+            long from = order.states().getFirst().order().getAcceptedMicros();
+            changeBySecond.merge(from / SECOND_MICROS - marginSeconds, 1L, Long::sum);
+            order.states().stream()
+                    .filter(state -> state.first().isAtRest())
+                    .mapToLong(state -> state.first().answeredMicros())
+                    .min()
+                    .ifPresent(until -> changeBySecond.merge(until / SECOND_MICROS + marginSeconds, -1L, Long::sum));
+        }
+    }
+
+    void add(Backlog other) {
+        orders += other.orders;
+        other.changeBySecond.forEach((second, change) -> changeBySecond.merge(second, change, Long::sum));
+        other.refusalsBySecond.forEach((second, count) -> refusalsBySecond.merge(second, count, Long::sum));
+    }
+
+    void conclude(Terms terms, Findings findings) {
+        Terms.BacklogLimit stated = terms.backlogLimit();
+        if (stated == null) {
+            return;
+        }
+        long limit = stated.orders();
+        // Orders that the evidence doesn't have may have been open all along.
+        long ceiling = Math.max(0, stated.everAccepted() - orders);
+        long summedThrough = Long.MIN_VALUE;
+        for (Map.Entry<Long, Long> refusals : refusalsBySecond.entrySet()) {
+            for (long change : changeBySecond
+                    .subMap(summedThrough, false, refusals.getKey(), true)
+                    .values()) {
+                ceiling += change;
+            }
+            summedThrough = refusals.getKey();
+            if (ceiling < 0.9 * limit) {
+                findings.flag(
+                        P8,
+                        "%d orders were told backlog_full at %s, when at most %d of the limit of %d were unsettled"
+                                .formatted(
+                                        refusals.getValue(),
+                                        Words.time(summedThrough * SECOND_MICROS),
+                                        ceiling,
+                                        limit));
+            }
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.CONTRACT;
+import static larkspur.verify.checks.Promise.P6;
+
+import java.util.Comparator;
+import larkspur.load.v1.SeenOrder;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.State;
+import larkspur.verify.evidence.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P6: no answer shows an earlier state than one that was given before it was asked. Between answers that overlap in time,
+ * the version says which state is later, and a step back then breaks the contract instead.
+ */
+final class Forward {
+    private static final Comparator<Sighting> PROGRESS = Comparator.<Sighting>comparingInt(
+                    sighting -> sighting.order().getReplays())
+            .thenComparingInt(Sighting::stepsDone)
+            .thenComparingInt(sighting -> sighting.order().getAttempt());
+
+    private Forward() {}
+
+    static void check(OrderEvidence order, Terms terms, Findings findings) {
+        findings.count(P6, order.sightings().size());
+        for (State earlier : order.states()) {
+            for (State later : order.states()) {
+                boolean inTime = terms.before(
+                        earlier.first().answeredMicros(), later.last().sentMicros());
+                if (!inTime && earlier.order().getVersion() >= later.order().getVersion()) {
+                    continue;
+                }
+                String back = stepBack(order, earlier.first(), later, terms);
+                if (back != null) {
+                    findings.flag(
+                            inTime ? P6 : CONTRACT,
+                            order,
+                            "%s: %s, and then %s".formatted(back, Words.of(earlier.first()), Words.of(later.last())));
+                    return;
+                }
+            }
+        }
+    }
+
+    private static @Nullable String stepBack(OrderEvidence order, Sighting from, State next, Terms terms) {
+        Sighting to = next.first();
+        SeenOrder was = from.order();
+        SeenOrder is = to.order();
+        if (from.isFinal() && !to.is(was.getStatus())) {
+            return "a final status changed";
+        }
+        if (from.is("rejected") && !is.getReason().equals(was.getReason())) {
+            return "the reason for its rejection changed";
+        }
+        if (PROGRESS.compare(to, from) < 0) {
+            return "(replays, step, attempt) went back";
+        }
+        if (to.is("pending") && !from.is("pending")) {
+            return "it became pending again";
+        }
+        if (!is.getCharge().equals(was.getCharge())
+                && (was.getCharge().equals("charged") || is.getCharge().equals("uncharged"))) {
+            return "its charge went back";
+        }
+        if (is.getVersion() < was.getVersion()) {
+            return "its version went back";
+        }
+        if (from.is("stuck")
+                && !to.is("stuck")
+                && !to.is("cancelled")
+                && is.getReplays() == was.getReplays()
+                && !hasLateResult(order, from, to, terms)) {
+            return "it left stuck with neither a replay nor a late result";
+        }
+        return null;
+    }
+
+    private static boolean hasLateResult(OrderEvidence order, Sighting stuck, Sighting next, Terms terms) {
+        for (Step step : Step.values()) {
+            if (step.word.equals(stuck.order().getStep())) {
+                return order.calls(step.operation).stream()
+                        .anyMatch(
+                                call -> (call.getExecuted() || call.getResult().equals(step.refusal))
+                                        && !terms.before(next.answeredMicros(), call.getExecutedMicros()));
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,143 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P12;
+import static larkspur.verify.checks.Promise.P15;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import larkspur.load.v1.SeenOrder;
+import larkspur.verify.evidence.Effect;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.State;
+import larkspur.verify.evidence.Step;
+import larkspur.verify.v1.Call;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * P12 and P15: an answer may trail the ledgers, but never leads or contradicts them, and has caught up at the end. The
+ * {@code hold} is judged against authorizations and the {@code charge} against captures, each on its own.
+ */
+final class Honesty {
+    private Honesty() {}
+
+    static void check(OrderEvidence order, Terms terms, Findings findings) {
+        findings.count(P15, order.sightings().size());
+        Set<SeenOrder> flagged = new HashSet<>();
+        for (Sighting sighting : order.sightings()) {
+            if (sighting.is("stuck")) {
+                findings.count(P12, 1);
+            }
+            String denied = denied(order, sighting, terms);
+            if (denied != null && flagged.add(sighting.order())) {
+                findings.flag(sighting.is("stuck") ? P12 : P15, order, Words.of(sighting) + ", but " + denied);
+            }
+        }
+        for (State state : order.states()) {
+            String unfounded = unfounded(order, state.first(), terms);
+            if (unfounded != null) {
+                findings.flag(P15, order, Words.of(state.first()) + ", but no ledger had " + unfounded + " by then");
+            }
+        }
+        Sighting end = order.end();
+        if (end != null && isBehind(order, end)) {
+            findings.flag(P15, order, "the ledgers are done with it, but it still shows " + Words.of(end.order()));
+        }
+    }
+
+    /** What the sighting denies, although the ledger has it. */
+    private static @Nullable String denied(OrderEvidence order, Sighting sighting, Terms terms) {
+        SeenOrder seen = sighting.order();
+        if (sighting.is("stuck") && !seen.getCharge().equals("uncharged")) {
+            return "a stuck order must be uncharged";
+        }
+        for (Call call : order.calls()) {
+            if (!call.getOperation().equals("capture")) {
+                continue;
+            }
+            if (seen.getCharge().equals("uncharged") && terms.before(call.getReceivedMicros(), sighting.sentMicros())) {
+                return "the provider already had " + Words.of(call);
+            }
+            if (call.getExecuted()
+                    && seen.getCharge().equals("failed")
+                    && terms.before(call.getExecutedMicros(), sighting.sentMicros())) {
+                return "the card was charged by " + Words.of(call);
+            }
+        }
+        if (!seen.getHold().equals("none")) {
+            return null;
+        }
+        for (Effect hold : order.effects(Step.PAYMENT)) {
+            if (terms.before(hold.fromMicros(), sighting.sentMicros())
+                    && terms.before(sighting.answeredMicros(), hold.untilMicros())) {
+                return Words.of(hold.made()) + " was live throughout";
+            }
+            if (terms.before(sighting.answeredMicros(), hold.fromMicros())
+                    && (sighting.isFinal()
+                            || (sighting.is("stuck") && isUnreplayedAt(order, sighting, hold.made(), terms)))) {
+                return Words.of(hold.made()) + " executed later, with no replay between";
+            }
+        }
+        return null;
+    }
+
+    /** Operators replay outside the history, so only a later answer with the same count shows that nobody did. */
+    private static boolean isUnreplayedAt(OrderEvidence order, Sighting since, Call call, Terms terms) {
+        return order.states().stream()
+                .anyMatch(state -> state.order().getReplays() == since.order().getReplays()
+                        && terms.before(call.getExecutedMicros(), state.last().sentMicros()));
+    }
+
+    /** What the sighting claims, although no provider had done or said it. */
+    private static @Nullable String unfounded(OrderEvidence order, Sighting sighting, Terms terms) {
+        SeenOrder seen = sighting.order();
+        List<Call> byThen = order.calls().stream()
+                .filter(call -> !terms.before(sighting.answeredMicros(), call.getExecutedMicros()))
+                .toList();
+        for (Step step : Step.values()) {
+            boolean claimed = sighting.isFinal() ? sighting.is("confirmed") : sighting.isPast(step);
+            claimed |= step == Step.PAYMENT && seen.getHold().equals("held");
+            if (claimed && !hasExecuted(byThen, step.operation)) {
+                return "its " + step.effect;
+            }
+            if (seen.getReason().equals(step.reason) && !hasResult(byThen, step.refusal)) {
+                return "the result " + step.refusal;
+            }
+        }
+        if (seen.getCharge().equals("charged") && !hasExecuted(byThen, "capture")) {
+            return "its capture";
+        }
+        if (seen.getCharge().equals("failed")
+                && byThen.stream().noneMatch(call -> call.getOperation().equals("capture") && !call.getExecuted())) {
+            return "a capture that failed";
+        }
+        if (!seen.getTrackingNumber().isEmpty()
+                && byThen.stream()
+                        .noneMatch(call ->
+                                call.getExecuted() && call.getTrackingNumber().equals(seen.getTrackingNumber()))) {
+            return "the tracking number " + seen.getTrackingNumber();
+        }
+        return null;
+    }
+
+    private static boolean isBehind(OrderEvidence order, Sighting end) {
+        if (end.is("confirmed")) {
+            return !order.executed("capture").isEmpty()
+                    && !(end.order().getCharge().equals("charged")
+                            && end.order().getHold().equals("held"));
+        }
+        return end.isCalledOff()
+                && !end.isAtRest()
+                && order.liveAtEnd(Step.PAYMENT).isEmpty();
+    }
+
+    private static boolean hasExecuted(List<Call> calls, String operation) {
+        return calls.stream()
+                .anyMatch(call -> call.getExecuted() && call.getOperation().equals(operation));
+    }
+
+    private static boolean hasResult(List<Call> calls, String result) {
+        return calls.stream().anyMatch(call -> call.getResult().equals(result));
+    }
+}

@@ -1,0 +1,83 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P21;
+
+import java.util.List;
+import java.util.Map;
+import larkspur.verify.evidence.CustomerEvidence;
+import larkspur.verify.evidence.Intent;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Walk;
+
+/**
+ * Applies every check to customers, one at a time and in any order, and keeps only counts. For one thread: judges that
+ * shared out the customers are added up, and then one concludes.
+ */
+public final class Judge {
+    private final Terms terms;
+    private final Findings findings = new Findings();
+    private final Census census = new Census();
+    private final Backlog backlog = new Backlog();
+    private final Stock stock;
+
+    public Judge(Terms terms) {
+        this.terms = terms;
+        this.stock = new Stock(terms.stock());
+    }
+
+    public void judge(CustomerEvidence customer) {
+        for (OrderEvidence order : customer.orders()) {
+            census.count(order);
+            Durability.check(order, findings);
+            AtMostOnce.check(order, terms, findings);
+            Forward.check(order, terms, findings);
+            Waiting.check(order, terms, findings);
+            Replays.check(order, terms, findings);
+            Settling.check(order, terms, findings);
+            Honesty.check(order, terms, findings);
+            OneOrder.check(order, findings);
+            RightThings.check(order, terms, findings);
+            ApiRules.check(order, findings);
+            stock.check(order, terms, findings);
+        }
+        Map<String, List<OrderEvidence>> ordersByKey = customer.ordersByKey();
+        for (Intent intent : customer.intents()) {
+            List<OrderEvidence> orders = ordersByKey.getOrDefault(intent.key(), List.of());
+            OneOrder.check(customer.customer(), intent, orders, findings);
+            AtMostOnce.checkKey(orders, findings);
+            Refusals.check(intent, orders, terms, findings);
+        }
+        List<Walk> walks = Walk.in(customer.exchanges());
+        Visibility.check(customer, walks, terms, findings);
+        ApiRules.check(customer, walks, terms, findings);
+        backlog.check(customer, terms, findings);
+    }
+
+    /** P21, as far as a provider's own count shows it. */
+    public void judgeProvider(String name, long collapses) {
+        findings.count(P21, 1);
+        if (collapses > 0) {
+            findings.flag(P21, "the %s simulator collapsed under its callers %d times".formatted(name, collapses));
+        }
+    }
+
+    public void add(Judge other) {
+        findings.add(other.findings);
+        census.add(other.census);
+        backlog.add(other.backlog);
+        stock.add(other.stock);
+    }
+
+    /** The findings so far, with those that need the sums over all customers. */
+    public Findings conclude() {
+        Findings all = new Findings();
+        all.add(findings);
+        stock.conclude(all);
+        backlog.conclude(terms, all);
+        return all;
+    }
+
+    public Census census() {
+        return census;
+    }
+}

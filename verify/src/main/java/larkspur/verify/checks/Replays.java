@@ -1,0 +1,68 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P13;
+
+import larkspur.verify.evidence.Effect;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.State;
+
+/** P13: a replay gets a stuck order moving, and does nothing to a final one. */
+final class Replays {
+    private Replays() {}
+
+    static void check(OrderEvidence order, Terms terms, Findings findings) {
+        Sighting end = order.end();
+        if (end == null) {
+            return;
+        }
+        findings.count(P13, 1);
+        if (end.is("stuck")) {
+            checkStillStuck(order, end, terms, findings);
+        }
+        for (State state : order.states()) {
+            Sighting settled = state.first();
+            if (!settled.isFinal() || end.order().getReplays() <= state.order().getReplays()) {
+                continue;
+            }
+            // A parked capture or undo may be replayed, and then the count may rise while the status stays.
+            if (!end.is(state.order().getStatus())) {
+                findings.flag(
+                        P13,
+                        order,
+                        "a replay changed a final order: %s, and it ended %s"
+                                .formatted(Words.of(settled), Words.of(end.order())));
+                return;
+            }
+            for (Effect effect : order.effects()) {
+                if (terms.before(settled.answeredMicros(), effect.fromMicros())) {
+                    findings.flag(
+                            P13,
+                            order,
+                            "%s, and a replay then caused %s".formatted(Words.of(settled), Words.of(effect.made())));
+                    return;
+                }
+            }
+        }
+    }
+
+    private static void checkStillStuck(OrderEvidence order, Sighting end, Terms terms, Findings findings) {
+        for (State state : order.states()) {
+            for (long replayMicros : terms.replayAllMicros()) {
+                if (state.first().is("stuck")
+                        && state.order().getReplays() == end.order().getReplays()
+                        && terms.before(state.first().answeredMicros(), replayMicros)) {
+                    findings.flag(
+                            P13,
+                            order,
+                            "%s, and the replay of everything that was acknowledged at %s never reached it"
+                                    .formatted(Words.of(state.first()), Words.time(replayMicros)));
+                    return;
+                }
+            }
+        }
+        if (end.order().getReplays() > 0 && !terms.allowStuck()) {
+            findings.flag(P13, order, "it was replayed, and is stuck again: " + Words.of(end.order()));
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P19;
+
+import java.util.List;
+import larkspur.load.history.OrderJson;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Place;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Origin;
+import larkspur.verify.evidence.Requests;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.Step;
+import larkspur.verify.v1.Call;
+import org.jspecify.annotations.Nullable;
+
+/** P19: providers are asked for what the shopper asked for, and goods and money move only when the rest is in place. */
+final class RightThings {
+    private RightThings() {}
+
+    static void check(OrderEvidence order, Terms terms, Findings findings) {
+        findings.count(P19, order.calls().size());
+        Origin origin = order.origin();
+        if (origin != null
+                && !order.states().isEmpty()
+                && order.states().getFirst().order().getContentsDigest()
+                        != OrderJson.digest(origin.request().getContents())) {
+            findings.flag(P19, order, "it shows other lines, currency or address than were sent");
+        }
+        for (Call call : order.calls()) {
+            String wrong = origin == null ? unlikeOrder(order, call) : unlikeRequest(origin.request(), call);
+            if (!call.getCustomer().isEmpty() && !call.getCustomer().equals(order.customer())) {
+                wrong = "the customer " + call.getCustomer();
+            }
+            if (wrong != null) {
+                findings.flag(P19, order, Words.of(call) + " has " + wrong);
+            }
+            if (call.getExecuted() && call.getOperation().equals("book")) {
+                requireLive(order, call, List.of(Step.PAYMENT, Step.STOCK), terms, findings);
+            }
+            if (call.getExecuted() && call.getOperation().equals("capture")) {
+                requireLive(order, call, List.of(Step.values()), terms, findings);
+            }
+        }
+    }
+
+    private static @Nullable String unlikeRequest(Place request, Call call) {
+        Contents asked = request.getContents();
+        if (movesMoney(call)) {
+            if (call.getAmount() != Requests.total(asked) || !call.getCurrency().equals(asked.getCurrency())) {
+                return "%d %s instead of %d %s"
+                        .formatted(call.getAmount(), call.getCurrency(), Requests.total(asked), asked.getCurrency());
+            }
+            return call.getOperation().equals("authorize")
+                            && !call.getPaymentToken().equals(request.getPaymentToken())
+                    ? "another card than was sent"
+                    : null;
+        }
+        if (movesGoods(call) && !Requests.units(call).equals(Requests.units(asked))) {
+            return "the lines " + Requests.units(call) + " instead of " + Requests.units(asked);
+        }
+        return call.getOperation().equals("book") && !call.getShipToList().equals(Requests.address(asked.getShipTo()))
+                ? "another address than was sent"
+                : null;
+    }
+
+    /** With no request on record, the order's total and the warehouse's own lines are what there is to compare. */
+    private static @Nullable String unlikeOrder(OrderEvidence order, Call call) {
+        Sighting end = order.end();
+        if (movesMoney(call) && end != null && call.getAmount() != end.order().getTotal()) {
+            return "the amount " + call.getAmount() + " instead of "
+                    + end.order().getTotal();
+        }
+        return movesGoods(call)
+                        && order.calls("reserve").stream()
+                                .anyMatch(reserve -> !Requests.units(reserve).equals(Requests.units(call)))
+                ? "other lines than were reserved"
+                : null;
+    }
+
+    private static void requireLive(OrderEvidence order, Call call, List<Step> steps, Terms terms, Findings findings) {
+        long at = call.getExecutedMicros();
+        for (Step step : steps) {
+            if (order.effects(step).stream()
+                    .allMatch(effect ->
+                            terms.before(at, effect.fromMicros()) || terms.before(effect.untilMicros(), at))) {
+                findings.flag(P19, order, Words.of(call) + " executed without a live " + step.effect);
+            }
+        }
+    }
+
+    private static boolean movesMoney(Call call) {
+        return call.getOperation().equals("authorize") || call.getOperation().equals("capture");
+    }
+
+    private static boolean movesGoods(Call call) {
+        return call.getOperation().equals("reserve") || call.getOperation().equals("book");
+    }
+}

@@ -1,0 +1,33 @@
+package larkspur.verify.checks;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.verify.evidence.StockSetting;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What holds for a whole run, and every customer is judged under.
+ *
+ * @param clockError how far any two clocks in the evidence may be apart
+ * @param allowStuck whether an order may still be stuck at the end
+ * @param retryBudget null if unknown, and then P11 is not judged
+ * @param backlogLimit null if unknown, and then P8 is not judged
+ * @param replayAllMicros when each acknowledged replay of everything was sent
+ * @param stock the warehouse's stock ledger
+ */
+public record Terms(
+        Duration clockError,
+        boolean allowStuck,
+        @Nullable Duration retryBudget,
+        @Nullable BacklogLimit backlogLimit,
+        List<Long> replayAllMicros,
+        List<StockSetting> stock) {
+
+    /** The limit, and the cluster's own count of orders, which includes those that the evidence doesn't have. */
+    public record BacklogLimit(long orders, long everAccepted) {}
+
+    /** Whether the first instant was certainly before the second, whichever clocks told them. */
+    boolean before(long earlierMicros, long laterMicros) {
+        return earlierMicros < laterMicros - clockError.toNanos() / 1_000;
+    }
+}

@@ -1,0 +1,100 @@
+package larkspur.verify.checks;
+
+import static larkspur.verify.checks.Promise.P10;
+import static larkspur.verify.checks.Promise.P11;
+
+import java.time.Duration;
+import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Sighting;
+import larkspur.verify.evidence.State;
+import larkspur.verify.v1.Call;
+
+/** P10 and P11: an order that waits says so, and is stuck neither long before its budget ends nor long after. */
+final class Waiting {
+    /** Status may trail the ledger by this much, which covers a change of leader. */
+    private static final Duration LAG = Duration.ofSeconds(15);
+
+    private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(60);
+
+    private Waiting() {}
+
+    static void check(OrderEvidence order, Terms terms, Findings findings) {
+        for (State state : order.states()) {
+            if (state.first().isFinal()) {
+                continue;
+            }
+            findings.count(P10, 1);
+            if (state.order().getAttempt() < 1) {
+                findings.flag(P10, order, "no attempt is shown: " + Words.of(state.first()));
+            } else if (state.order().getReason().isEmpty()
+                    && (state.first().is("stuck") || isBlockedOnPayment(order, state.last(), terms))) {
+                findings.flag(P10, order, "it is held up, but gives no reason: " + Words.of(state.last()));
+            }
+            Duration budget = terms.retryBudget();
+            if (budget != null && waitsForProvider(state)) {
+                checkBudget(order, state, budget, terms, findings);
+            }
+        }
+    }
+
+    private static boolean isBlockedOnPayment(OrderEvidence order, Sighting sighting, Terms terms) {
+        if (!sighting.is("pending") || sighting.stepsDone() != 0) {
+            return false;
+        }
+        boolean refused = false;
+        for (Call call : order.calls("authorize")) {
+            if (call.getResult().equals("refused")) {
+                refused |= terms.before(call.getExecutedMicros() + micros(LAG), sighting.sentMicros());
+            } else if (!terms.before(sighting.answeredMicros(), call.getReceivedMicros())) {
+                return false;
+            }
+        }
+        return refused;
+    }
+
+    private static void checkBudget(OrderEvidence order, State state, Duration budget, Terms terms, Findings findings) {
+        findings.count(P11, 1);
+        if (state.first().is("stuck")) {
+            long halfwayMicros = state.order().getAcceptedMicros() + micros(budget) / 2;
+            if (terms.before(state.first().answeredMicros(), halfwayMicros)) {
+                findings.flag(
+                        P11, order, "stuck before half of its retry budget had passed: " + Words.of(state.first()));
+            }
+            return;
+        }
+        // Waiting for a turn at a healthy provider spends no budget, so only a rising attempt shows that it still
+        // failed.
+        for (State earlier : order.states()) {
+            long overdueMicros = earlier.first().answeredMicros()
+                    + micros(budget.plus(LONGEST_BACK_OFF).multipliedBy(2));
+            if (waitsForProvider(earlier)
+                    && isSameSpell(earlier, state)
+                    && order.states().stream()
+                            .anyMatch(between -> isSameSpell(between, state)
+                                    && terms.before(
+                                            overdueMicros, between.last().sentMicros()))) {
+                findings.flag(
+                        P11,
+                        order,
+                        "still retrying after twice its budget: %s, and %s"
+                                .formatted(Words.of(earlier.first()), Words.of(state.last())));
+                return;
+            }
+        }
+    }
+
+    /** Whether both are in one step of one replay, with a further attempt between them. */
+    private static boolean isSameSpell(State earlier, State later) {
+        return earlier.order().getReplays() == later.order().getReplays()
+                && earlier.order().getStep().equals(later.order().getStep())
+                && earlier.order().getAttempt() < later.order().getAttempt();
+    }
+
+    private static boolean waitsForProvider(State state) {
+        return state.order().getReason().endsWith("_unavailable");
+    }
+
+    private static long micros(Duration duration) {
+        return duration.toNanos() / 1_000;
+    }
+}

@@ -1,0 +1,88 @@
+package larkspur.verify.evidence;
+
+import java.util.Comparator;
+import java.util.List;
+import larkspur.verify.v1.Call;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that is known of one order.
+ *
+ * @param origin null if it resembles no request in the history, as when someone placed it by hand
+ * @param end how the audit last saw it; null if the audit couldn't find it
+ * @param calls its lines in both ledgers, each provider's in the order of execution
+ */
+public record OrderEvidence(
+        String customer,
+        String id,
+        @Nullable Origin origin,
+        List<Sighting> sightings,
+        List<State> states,
+        @Nullable Sighting end,
+        List<Call> calls,
+        List<Effect> effects) {
+
+    public static OrderEvidence of(
+            String customer, String id, List<Sighting> sightings, @Nullable Sighting end, List<Call> calls) {
+        List<Call> ordered =
+                calls.stream().sorted(Comparator.comparingLong(Call::getSeq)).toList();
+        return new OrderEvidence(customer, id, null, sightings, State.in(sightings), end, ordered, Effect.in(ordered));
+    }
+
+    OrderEvidence from(@Nullable Origin traced) {
+        return new OrderEvidence(customer, id, traced, sightings, states, end, calls, effects);
+    }
+
+    public List<Call> calls(String operation) {
+        return calls.stream()
+                .filter(call -> call.getOperation().equals(operation))
+                .toList();
+    }
+
+    public List<Call> executed(String operation) {
+        return calls.stream()
+                .filter(call -> call.getExecuted() && call.getOperation().equals(operation))
+                .toList();
+    }
+
+    public List<Effect> effects(Step step) {
+        return effects.stream().filter(effect -> effect.step() == step).toList();
+    }
+
+    /** A hold that had expired when the audit looked is not live. */
+    public List<Effect> liveAtEnd(Step step) {
+        long endMicros = end == null ? 0 : end.sentMicros();
+        return effects.stream()
+                .filter(effect -> effect.step() == step && effect.undo() == null && effect.untilMicros() > endMicros)
+                .toList();
+    }
+
+    /** The earliest answer that showed it; {@code Long.MAX_VALUE} if none did. */
+    public long firstSeenMicros() {
+        long first = Long.MAX_VALUE;
+        for (State state : states) {
+            first = Math.min(first, state.first().answeredMicros());
+        }
+        return first;
+    }
+
+    /** Whether it is final, and the ledgers hold the whole of the story that it tells. */
+    public boolean isAtRest() {
+        if (end == null || !end.isAtRest()) {
+            return false;
+        }
+        if (end.is("confirmed")) {
+            return end.order().getCharge().equals("failed")
+                    ? !calls("capture").isEmpty()
+                    : !executed("capture").isEmpty() && !executed("book").isEmpty();
+        }
+        boolean explained = false;
+        for (Step step : Step.values()) {
+            if (!liveAtEnd(step).isEmpty()) {
+                return false;
+            }
+            explained |= calls.stream().anyMatch(call -> call.getResult().equals(step.refusal));
+        }
+        return explained || end.is("cancelled");
+    }
+}

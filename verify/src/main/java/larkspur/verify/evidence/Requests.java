@@ -1,0 +1,53 @@
+package larkspur.verify.evidence;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import larkspur.load.v1.Contents;
+import larkspur.load.v1.Place;
+import larkspur.verify.v1.Call;
+
+/** Puts what a shopper asked for and what a provider was asked for into the same terms. */
+public final class Requests {
+    private Requests() {}
+
+    public static boolean same(Place one, Place other) {
+        return one.getContents().equals(other.getContents())
+                && one.getPaymentToken().equals(other.getPaymentToken());
+    }
+
+    public static long total(Contents contents) {
+        long total = 0;
+        for (Contents.Line line : contents.getLinesList()) {
+            total += line.getQuantity() * line.getUnitPrice();
+        }
+        return total;
+    }
+
+    /** By SKU, since two lines of one SKU may be sent on as one. */
+    public static Map<String, Long> units(Contents contents) {
+        Map<String, Long> units = new TreeMap<>();
+        contents.getLinesList().forEach(line -> units.merge(line.getSku(), (long) line.getQuantity(), Long::sum));
+        return units;
+    }
+
+    public static Map<String, Long> units(Call call) {
+        Map<String, Long> units = new TreeMap<>();
+        for (int i = 0; i < call.getQuantitiesCount(); i++) {
+            units.merge(call.getSkus(i), (long) call.getQuantities(i), Long::sum);
+        }
+        return units;
+    }
+
+    /** As {@link Call#getShipToList} has it. */
+    public static List<String> address(Contents.Address to) {
+        return List.of(
+                to.getName(),
+                to.getLine1(),
+                to.getLine2(),
+                to.getCity(),
+                to.getRegion(),
+                to.getPostalCode(),
+                to.getCountry());
+    }
+}

@@ -1,0 +1,48 @@
+package larkspur.verify.evidence;
+
+import java.util.List;
+import larkspur.load.history.OrderJson;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+
+/** An order as one answer showed it: a read, a list's entry or a 202. It was so at some instant of that exchange. */
+public record Sighting(SeenOrder order, Exchange via) {
+    private static final List<String> STEPS = List.of("payment", "stock", "shipping", "done");
+
+    public long sentMicros() {
+        return via.getSentMicros();
+    }
+
+    public long answeredMicros() {
+        return via.getAnsweredMicros();
+    }
+
+    public boolean is(String status) {
+        return order.getStatus().equals(status);
+    }
+
+    public boolean isFinal() {
+        return OrderJson.isFinal(order);
+    }
+
+    /** Rejected or cancelled. */
+    public boolean isCalledOff() {
+        return isFinal() && !is("confirmed");
+    }
+
+    /** Whether it shows nothing that the pipeline still has to do by itself. */
+    public boolean isAtRest() {
+        return is("confirmed")
+                ? order.getCharge().equals("charged") || order.getCharge().equals("failed")
+                : isFinal() && order.getHold().equals("none");
+    }
+
+    /** How many steps it has behind it; -1 for a step that the contract doesn't have. */
+    public int stepsDone() {
+        return STEPS.indexOf(order.getStep());
+    }
+
+    public boolean isPast(Step step) {
+        return stepsDone() > STEPS.indexOf(step.word);
+    }
+}
