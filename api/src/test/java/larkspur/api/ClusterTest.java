@@ -1,0 +1,91 @@
+package larkspur.api;
+
+import static larkspur.api.Rig.assertProblem;
+import static larkspur.api.Rig.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import larkspur.api.v1.NodeReport;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.Reply;
+import larkspur.platform.Buckets;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class ClusterTest {
+    private static final NodeReport READY = NodeReport.newBuilder()
+            .addReplicas(NodeReport.Replica.newBuilder()
+                    .setService("intake")
+                    .setLeader(0)
+                    .setReady(true))
+            .addGates(NodeReport.Gate.newBuilder()
+                    .setProvider("payment")
+                    .addDownOperations("authorize")
+                    .setCallsPerSecond(1.5))
+            .build();
+    private static final NodeReport WAITING = NodeReport.newBuilder()
+            .addReplicas(NodeReport.Replica.newBuilder()
+                    .setService("stock")
+                    .setShard(1)
+                    .addWaitingFor(2))
+            .addGates(NodeReport.Gate.newBuilder().setProvider("warehouse"))
+            .build();
+
+    private final Rig rig = new Rig();
+
+    @BeforeEach
+    void reportBacklogs() {
+        rig.cluster.reply((shard, _) -> Reply.newBuilder()
+                .setBacklog(Backlog.newBuilder().setMoving(shard + 1).setLimit(100)));
+    }
+
+    @Test
+    void answersAtOnceWhenAllAreUp() {
+        ClusterEndpoints.upTo(3).forEach(node -> rig.cluster.reports.put(node, READY));
+        assertThat(json(rig.get("/v1/cluster")).at("/backlog/moving").asLong()).isEqualTo(6);
+        assertThat(rig.took).isLessThan(Duration.ofMillis(100));
+    }
+
+    @Test
+    void doesNotWaitForThoseThatAreDown() {
+        rig.cluster.reports.put(0, READY);
+        rig.cluster.reports.put(1, WAITING);
+        rig.cluster.down.add(2);
+
+        JsonNode status = json(rig.get("/v1/cluster"));
+
+        assertThat(rig.took).isLessThan(Duration.ofMillis(1100));
+        assertThat(status.get("nodes").valueStream().map(node -> node.get("up") + " " + node.get("ready")))
+                .containsExactly("true true", "true false", "false false");
+        assertThat(status.at("/nodes/1/replicas/0/leader").isNull()).isTrue();
+        assertThat(status.at("/nodes/0/gates/0/calls_per_second").asDouble()).isEqualTo(1.5);
+        assertThat(status.get("backlog")).isEqualTo(json("""
+                {"moving": 3, "stuck": 0, "finishing": 0, "limit": 200, "accepted": 0, "settled": 0, "dead_letters": 0,
+                 "unanswered_shards": [2]}"""));
+    }
+
+    @Test
+    void theTopologyAgreesWithTheRoutingRule() {
+        int bucket = 0;
+        for (JsonNode shard : json(rig.get("/v1/topology")).get("shards")) {
+            assertThat(shard.get("first_bucket").asInt()).isEqualTo(bucket);
+            assertThat(shard.at("/nodes/0")).isEqualTo(shard.get("shard"));
+            for (; bucket <= shard.get("last_bucket").asInt(); bucket++) {
+                assertThat(Buckets.shardOf(bucket, 3))
+                        .isEqualTo(shard.get("shard").asInt());
+            }
+        }
+        assertThat(bucket).isEqualTo(Buckets.COUNT);
+    }
+
+    @Test
+    void isHealthyBeforeItIsReady() {
+        rig.cluster.reports.put(0, WAITING);
+        assertThat(rig.get("/healthz").status()).isEqualTo(200);
+        assertProblem(rig.get("/readyz"), 503, "unavailable");
+        assertThat(rig.get("/readyz").text()).contains("stock of shard 1 (waiting for nodes [2])");
+        rig.cluster.reports.put(0, READY);
+        assertThat(rig.get("/readyz").status()).isEqualTo(200);
+    }
+}

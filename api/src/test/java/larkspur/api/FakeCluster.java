@@ -1,0 +1,95 @@
+package larkspur.api;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import larkspur.api.v1.NodeReport;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.platform.Loop;
+
+/** Three nodes and three shards that answer as a test tells them to, and record what they were asked. */
+final class FakeCluster implements Cluster {
+    static final long NOW_MILLIS = 1_799_141_400_000L;
+    static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    record Asked(int shard, Request request, Duration patience) {}
+
+    final List<Asked> asked = new ArrayList<>();
+    final Map<Integer, NodeReport> reports = new HashMap<>();
+    final Set<Integer> down = new HashSet<>();
+    BiFunction<Integer, Request, Outcome> shards =
+            (_, request) -> answer(Reply.newBuilder().setOrder(order(request.getPlace())));
+
+    private final Loop loop;
+
+    FakeCluster(Loop loop) {
+        this.loop = loop;
+    }
+
+    static Outcome answer(Reply.Builder reply) {
+        return new Answered(reply.build());
+    }
+
+    static Order.Builder order(PlaceOrder placed) {
+        return Order.newBuilder()
+                .setId("o1")
+                .setCustomer(placed.getCustomer())
+                .setBasket(placed.getBasket())
+                .setTotal(placed.getBasket().getLinesList().stream()
+                        .mapToLong(line -> line.getQuantity() * line.getUnitPrice())
+                        .sum())
+                .setAcceptedAt(NOW_MILLIS)
+                .setVersion(1)
+                .setAttempt(1);
+    }
+
+    void reply(BiFunction<Integer, Request, Reply.Builder> replies) {
+        shards = replies.andThen(FakeCluster::answer);
+    }
+
+    @Override
+    public int self() {
+        return 0;
+    }
+
+    @Override
+    public List<String> nodeUrls() {
+        return List.of("http://a.test", "http://b.test", "http://c.test");
+    }
+
+    @Override
+    public int shards() {
+        return 3;
+    }
+
+    @Override
+    public List<Integer> nodesOf(int shard) {
+        return List.of(shard, (shard + 1) % 3, (shard + 2) % 3);
+    }
+
+    @Override
+    public void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback) {
+        asked.add(new Asked(shard, request, wait));
+        if (down.contains(shard)) {
+            loop.schedule(TIMEOUT, () -> callback.accept(Undecided.UNAVAILABLE));
+        } else {
+            callback.accept(shards.apply(shard, request));
+        }
+    }
+
+    @Override
+    public void report(int node, Consumer<Optional<NodeReport>> callback) {
+        Optional<NodeReport> report = Optional.ofNullable(reports.get(node));
+        loop.schedule(report.isPresent() ? Duration.ZERO : Duration.ofSeconds(1), () -> callback.accept(report));
+    }
+}

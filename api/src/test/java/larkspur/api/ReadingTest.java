@@ -1,0 +1,125 @@
+package larkspur.api;
+
+import static larkspur.api.Rig.ORDERS;
+import static larkspur.api.Rig.assertInvalid;
+import static larkspur.api.Rig.assertProblem;
+import static larkspur.api.Rig.json;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.HistoryEntry;
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+
+class ReadingTest {
+    private final Rig rig = new Rig();
+    private Order.Builder order;
+
+    @BeforeEach
+    void placeAnOrder() {
+        rig.post(
+                ORDERS,
+                Rig.PLACING,
+                Rig.ORDER.replace("\"city\"", "\"line2\": \"Flat 3\", \"region\": \"IL\", \"city\""));
+        order = FakeCluster.order(lastRequest().getPlace());
+        rig.cluster.reply((_, _) -> Reply.newBuilder().setOrder(order));
+    }
+
+    @Test
+    void showsWhyAndUntilWhenAnOrderWaits() {
+        order.setStatus(Status.REPLAYING)
+                .setStep(Step.STOCK)
+                .setReason(Reason.WAREHOUSE_UNAVAILABLE)
+                .setNextAttemptAt(FakeCluster.NOW_MILLIS + 1500);
+        for (int outcome = 0; HistoryEntry.Outcome.forNumber(outcome) != null; outcome++) {
+            order.addHistory(HistoryEntry.newBuilder().setOutcomeValue(outcome).setAt(FakeCluster.NOW_MILLIS + 7));
+        }
+
+        JsonNode shown = json(rig.get(ORDERS + "/o1"));
+
+        assertThat(lastRequest().getRead().getOrder().getId()).isEqualTo("o1");
+        assertThat(shown.get("reason").asString()).isEqualTo("warehouse_unavailable");
+        assertThat(shown.get("next_attempt_at").asString()).isEqualTo("2027-01-05T09:30:01.500Z");
+        assertThat(shown.at("/ship_to/line2").asString()).isEqualTo("Flat 3");
+        assertThat(shown.at("/history/0"))
+                .isEqualTo(json(
+                        "{\"step\": \"payment\", \"outcome\": \"authorized\", \"at\": \"2027-01-05T09:30:00.007Z\"}"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20s, 20000", "500ms, 500", "20, 20000", "1.5S, 1500", "1m, 60000", "0, 0", "'', 0"})
+    void passesTheWaitOn(String wait, long millis) {
+        rig.get(ORDERS + "/o1?after_version=3&wait=" + wait);
+        assertThat(lastRequest().getRead().getAfterVersion()).isEqualTo(3);
+        assertThat(rig.cluster.asked.getLast().patience()).isEqualTo(Duration.ofMillis(millis));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "/o1?wait=61s, wait, up to 60s",
+        "/o1?wait=-1, wait, up to 60s",
+        "/o1?wait=soon, wait, such as 20s",
+        "/o1?after_version=99999999999999999999, after_version, whole number",
+        "/o1?afterVersion=1, afterVersion, 'after_version, wait'",
+        "/%zz, path, hexadecimal",
+        "?limit=0, limit, from 1 to 100",
+        "?limit=101, limit, from 1 to 100",
+        "?limit=1&limit=2, limit, twice",
+        "?cursor=%, cursor, hexadecimal"
+    })
+    void refusesBadParameters(String rest, String field, String cause) {
+        assertInvalid(rig.get(ORDERS + rest), field, cause);
+    }
+
+    @Test
+    void listsPageByPage() {
+        rig.cluster.reply((_, request) -> switch (request.getList().getCursor()) {
+            case "" ->
+                Reply.newBuilder()
+                        .setOrders(OrderPage.newBuilder().addOrders(order).setNextCursor("o1"));
+            case "o1" -> Reply.newBuilder().setOrders(OrderPage.getDefaultInstance());
+            case String _ -> Reply.newBuilder().setRefusal(Refusal.BAD_CURSOR);
+        });
+        JsonNode first = json(rig.get(ORDERS + "?limit=&cursor="));
+        assertThat(lastRequest().getList())
+                .isEqualTo(ListOrders.newBuilder()
+                        .setCustomer("alice")
+                        .setLimit(20)
+                        .build());
+        assertThat(first.at("/orders/0/id").asString()).isEqualTo("o1");
+        assertThat(json(rig.get(
+                        ORDERS + "?limit=100&cursor=" + first.get("next_cursor").asString())))
+                .isEqualTo(json("{\"orders\": [], \"next_cursor\": null}"));
+        assertInvalid(rig.get(ORDERS + "?cursor=x"), "cursor", "next_cursor");
+    }
+
+    @Test
+    void neverSaysNotFoundWhenItIsNotSure() {
+        rig.cluster.down.addAll(ClusterEndpoints.upTo(3));
+        assertProblem(rig.get(ORDERS + "/o1"), 503, "unavailable");
+    }
+
+    @Test
+    void replaysAndCancelsOneOrder() {
+        assertThat(rig.post(ORDERS + "/o1/replay", Rig.OPERATOR, "").status()).isEqualTo(202);
+        assertThat(lastRequest().getReplay().getId()).isEqualTo("o1");
+        assertThat(rig.post(ORDERS + "/o1/cancel", Rig.OPERATOR, "").status()).isEqualTo(202);
+        assertThat(lastRequest().getCancel().getCustomer()).isEqualTo("alice");
+    }
+
+    private Request lastRequest() {
+        return rig.cluster.asked.getLast().request();
+    }
+}

@@ -1,0 +1,97 @@
+package larkspur.api;
+
+import static larkspur.api.Rig.assertProblem;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class RoutesTest {
+    private final Rig rig = new Rig();
+
+    @Test
+    void everyRouteTakesTheKeysThatItsDescriptionNames() {
+        for (Route route : rig.api.routes()) {
+            List<String> roles = OpenApi.operation(route)
+                    .required("security")
+                    .valueStream()
+                    .flatMap(scheme -> scheme.propertyNames().stream())
+                    .toList();
+            assertThat(roles.isEmpty()).as(route.name()).isEqualTo(!route.name().contains("/v1/"));
+            if (!roles.isEmpty()) {
+                for (String wrong :
+                        List.of("", "ops-key", "Basic ops-key", "Bearer ", "Bearer ops-ke", "Bearer OPS-KEY")) {
+                    HttpResponse response =
+                            call(route, wrong.isEmpty() ? Headers.NONE : Headers.of("authorization", wrong));
+                    assertProblem(response, 401, "unauthorized");
+                    assertThat(response.headers().get("www-authenticate")).startsWith("Bearer ");
+                }
+                // The unknown parameter is refused only once the key has passed.
+                assertThat(call(route, Rig.STOREFRONT).status())
+                        .as(route.name())
+                        .isEqualTo(roles.contains("storefront") ? 400 : 403);
+                assertThat(call(route, Rig.OPERATOR).status())
+                        .as(route.name())
+                        .isEqualTo(roles.contains("operator") ? 400 : 403);
+            }
+        }
+        assertThat(rig.cluster.asked).isEmpty();
+    }
+
+    @Test
+    void theDescriptionHasTheRoutesAndTheirParameters() {
+        assertThat(Rig.json(rig.send(HttpRequest.get("/openapi.json", Headers.NONE))))
+                .isEqualTo(OpenApi.DOCUMENT);
+        assertThat(OpenApi.DOCUMENT
+                        .required("paths")
+                        .valueStream()
+                        .mapToInt(JsonNode::size)
+                        .sum())
+                .isEqualTo(rig.api.routes().size());
+        for (Route route : rig.api.routes()) {
+            assertThat(OpenApi.operation(route)
+                            .path("parameters")
+                            .valueStream()
+                            .map(OpenApi::resolve)
+                            .filter(parameter -> parameter.get("in").asString().equals("query"))
+                            .map(parameter -> parameter.get("name").asString()))
+                    .containsExactlyElementsOf(route.parameters());
+        }
+    }
+
+    @Test
+    void tellsAnUnknownPathFromAnUnknownMethod() {
+        for (String path : List.of("/", "", "*", "/v1/orders", "/v1/customers/alice/orders/o1/x")) {
+            assertProblem(rig.get(path), 404, "not_found");
+        }
+        HttpResponse response = rig.send(HttpRequest.of("DELETE", Rig.ORDERS, Rig.OPERATOR, new byte[0]));
+        assertProblem(response, 405, "method_not_allowed");
+        assertThat(response.headers().get("allow")).isEqualTo("GET, HEAD, POST");
+        assertThat(rig.send(HttpRequest.of("HEAD", "/healthz?t=1", Headers.NONE, new byte[0]))
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void countsByRouteAndNeverByWhatTheCallerWrote() {
+        rig.post(Rig.ORDERS, Rig.PLACING, Rig.ORDER);
+        rig.post(Rig.ORDERS.replace("alice", "bob"), Rig.PLACING, Rig.ORDER);
+        rig.get("/alice");
+        rig.cluster.down.addAll(ClusterEndpoints.upTo(3));
+        rig.get(Rig.ORDERS + "/o1?wait=1");
+        assertThat(rig.send(HttpRequest.get("/metrics", Headers.NONE)).text())
+                .contains(
+                        "larkspur_http_requests_seconds_count{method=\"POST\",route=\"/v1/customers/{customer}/orders\",status=\"202\"} 2")
+                .contains("_sum{method=\"GET\",route=\"/v1/customers/{customer}/orders/{id}?wait\",status=\"503\"} 5.0")
+                .doesNotContain("alice");
+    }
+
+    private HttpResponse call(Route route, Headers headers) {
+        String path = String.join("/", route.segments()).replaceAll("\\{\\w+}", "x");
+        return rig.send(HttpRequest.of(route.method(), path + "?unknown", headers, new byte[0]));
+    }
+}
