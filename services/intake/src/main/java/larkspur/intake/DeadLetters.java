@@ -53,13 +53,19 @@ final class DeadLetters {
     }
 
     /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
-    static void file(StoredOrder order, OrderRow.Builder row, Step step, Reason reason, String error) {
-        if (row.getLettersList().stream().anyMatch(letter -> letter.getStep() == step)) {
-            return;
+    static void file(StoredOrder order, OrderRow.Builder row, Step step, Reason reason, String error, boolean forward) {
+        for (OrderRow.Letter.Builder letter : row.getLettersBuilderList()) {
+            if (letter.getStep() == step) {
+                letter.setForward(letter.getForward() || forward);
+                return;
+            }
         }
         Transaction tx = order.tx();
-        OrderRow.Letter letter =
-                OrderRow.Letter.newBuilder().setStep(step).setReason(reason).build();
+        OrderRow.Letter letter = OrderRow.Letter.newBuilder()
+                .setStep(step)
+                .setReason(reason)
+                .setForward(forward)
+                .build();
         row.addLetters(letter);
         LETTERS.insert(
                 tx,

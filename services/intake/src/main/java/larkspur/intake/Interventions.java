@@ -55,40 +55,47 @@ final class Interventions {
 
     private static Optional<Refusal> replayParked(StoredOrder order) {
         Transaction tx = order.tx();
-        List<Step> parkedAt = order.row().getLettersList().stream()
-                .map(OrderRow.Letter::getStep)
-                .toList();
-        if (parkedAt.isEmpty()) {
+        List<OrderRow.Letter> letters = order.row().getLettersList();
+        if (letters.isEmpty()) {
             return Optional.empty();
         }
-        boolean resume = order.row().getStatus() == Status.STUCK;
+        boolean stuck = order.row().getStatus() == Status.STUCK;
         long holdExpiresAt = order.row().getOpen().getHoldExpiresAt();
-        if (resume && holdExpiresAt != 0 && holdExpiresAt < tx.wallMillis() + HOLD_MARGIN.toMillis()) {
+        if (stuck && holdExpiresAt != 0 && holdExpiresAt < tx.wallMillis() + HOLD_MARGIN.toMillis()) {
             return Optional.of(Refusal.HOLD_EXPIRED);
         }
         order.change(row -> {
             DeadLetters.removeAll(order, row);
-            History.add(row, row.getStep() == Step.DONE ? Step.PAYMENT : row.getStep(), Outcome.REPLAYED, order.age());
-            if (resume) {
+            History.add(row, row.getStep(), Outcome.REPLAYED, order.age());
+            if (stuck) {
                 Attempts.restart(tx, row.setStatus(Status.REPLAYING).setReplays(row.getReplays() + 1));
             }
-            // What may now be sent to the provider shows before it can be sent.
-            if (parkedAt.contains(Step.PAYMENT) && resume && row.getHold() != Hold.HELD) {
-                row.setHold(Hold.UNKNOWN).setHoldReplay(row.getReplays());
-            }
-            if (parkedAt.contains(Step.PAYMENT) && row.getCharge() == Charge.FAILED) {
-                row.setCharge(Charge.CHARGING);
-            }
+            letters.forEach(letter -> showAhead(row, letter.getStep(), stuck && letter.getForward()));
         });
-        for (Step step : parkedAt) {
-            if (step == Step.DONE) {
+        for (OrderRow.Letter letter : letters) {
+            if (letter.getStep() == Step.DONE) {
                 tx.takeParked(order.ref().key()).forEach(tx::redeliver);
             } else {
-                order.publish(Steps.replayed(
-                        step, Replayed.newBuilder().setResume(resume).build()));
+                Replayed replayed = Replayed.newBuilder()
+                        .setResume(stuck && letter.getForward())
+                        .build();
+                order.publish(Steps.replayed(letter.getStep(), replayed));
             }
         }
         return Optional.empty();
+    }
+
+    /** What the replay may send to a provider shows before it can be sent. */
+    private static void showAhead(OrderRow.Builder row, Step step, boolean resumes) {
+        if (resumes) {
+            row.setResumedIn(row.getReplays());
+        }
+        if (step == Step.PAYMENT && resumes) {
+            row.setHold(Hold.UNKNOWN);
+        }
+        if (step == Step.PAYMENT && row.getCharge() == Charge.FAILED) {
+            row.setCharge(Charge.CHARGING);
+        }
     }
 
     private static Optional<Refusal> cancelStuck(StoredOrder order) {

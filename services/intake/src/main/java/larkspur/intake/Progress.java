@@ -17,7 +17,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import larkspur.events.Events;
 import larkspur.events.OrderRef;
-import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Event;
@@ -66,10 +65,10 @@ final class Progress {
         on(PAYMENT_DECLINED, (order, _) -> reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED));
         on(OUT_OF_STOCK, (order, _) -> reject(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
         on(UNDELIVERABLE, (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
-        on(STEP_DELAYED, (order, event) -> delayed(order, event.getStepDelayed()));
-        on(STEP_PARKED, (order, event) -> parked(order, event.getStepParked()));
+        onFresh(STEP_DELAYED, (order, event) -> delayed(order, event.getStepDelayed()));
+        onFresh(STEP_PARKED, (order, event) -> parked(order, event.getStepParked()));
         on(FOLLOW_UP_PARKED, (order, event) -> followUpParked(order, event.getFollowUpParked()));
-        reactions.on(HOLD_RELEASED, (work, _) -> holdReleased(work));
+        onFresh(HOLD_RELEASED, (order, _) -> holdReleased(order));
         reactions.on(OUTAGE_TICKED, (work, event) -> Attempts.tick(work.tx(), event.getOutageTicked()));
     }
 
@@ -84,8 +83,8 @@ final class Progress {
         }
         StoredOrder order = StoredOrder.get(tx, new OrderRef(event.getSubject()));
         order.change(row -> {
-            DeadLetters.file(order, row, Step.DONE, Reason.PROCESSING_ERROR, error);
-            if (DECISIVE.contains(event.getType())) {
+            DeadLetters.file(order, row, Step.DONE, Reason.PROCESSING_ERROR, error, false);
+            if (DECISIVE.contains(event.getType()) && !isStale(order, event.getReplay())) {
                 stick(order, row, Reason.PROCESSING_ERROR);
             }
         });
@@ -93,6 +92,20 @@ final class Progress {
 
     private void on(KindCase kind, BiConsumer<StoredOrder, Event> handler) {
         reactions.on(kind, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.order()), event));
+    }
+
+    /** For news that a replay makes stale. A reversal from before one, say, tells nothing of the call that the replay makes. */
+    private void onFresh(KindCase kind, BiConsumer<StoredOrder, Event> handler) {
+        reactions.on(kind, (work, event) -> {
+            StoredOrder order = StoredOrder.get(work.tx(), work.order());
+            if (!isStale(order, work.replay())) {
+                handler.accept(order, event);
+            }
+        });
+    }
+
+    private static boolean isStale(StoredOrder order, int replay) {
+        return replay < order.row().getResumedIn();
     }
 
     private static void authorized(StoredOrder order, PaymentAuthorized authorized) {
@@ -153,10 +166,8 @@ final class Progress {
         });
     }
 
-    private static void holdReleased(OrderWork work) {
-        StoredOrder order = StoredOrder.get(work.tx(), work.order());
-        // A reversal from before a replay says nothing of the call that the replay makes.
-        if (work.replay() >= order.row().getHoldReplay() && order.row().getHold() != Hold.NONE) {
+    private static void holdReleased(StoredOrder order) {
+        if (order.row().getHold() != Hold.NONE) {
             order.change(row -> {
                 History.add(row, Step.PAYMENT, Outcome.HOLD_RELEASED, order.age());
                 row.setHold(Hold.NONE);
@@ -176,7 +187,7 @@ final class Progress {
 
     private static void parked(StoredOrder order, Parked parked) {
         order.change(row -> {
-            DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError());
+            DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError(), true);
             reach(order, row, parked.getStep());
             stick(order, row, parked.getReason());
             if (parked.getStep() == Step.PAYMENT && parked.getClean()) {
@@ -187,7 +198,7 @@ final class Progress {
 
     private static void followUpParked(StoredOrder order, Parked parked) {
         order.change(row -> {
-            DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError());
+            DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError(), false);
             if (parked.getStep() == Step.PAYMENT
                     && parked.getReason() == Reason.PROVIDER_REFUSED
                     && row.getCharge() == Charge.CHARGING) {

@@ -124,7 +124,7 @@ public final class Errand {
         if (current.getPhase() == Phase.REVERSING_TO_RESUME) {
             // The replay was waiting for this reversal, so the order is stuck again.
             save(refused.setPhase(Phase.REVERSING));
-            announceParked(Reason.PROCESSING_ERROR, error);
+            inReplay(current.getCall().getReplay()).announceParked(Reason.PROCESSING_ERROR, error);
         } else {
             save(refused);
             announceFollowUpParked(Reason.PROVIDER_REFUSED, error);
@@ -179,9 +179,13 @@ public final class Errand {
         } else {
             delete();
         }
-        // A reversal may have begun in an earlier replay than the cancellation that it now serves.
-        int replay = Math.max(work.replay(), current.getEndedInReplay());
-        rules.undone().ifPresent(new OrderWork(work.tx(), work.order(), replay)::publish);
+
+        inReplay(current.getEndedInReplay()).announceUndone();
+    }
+
+    /** This errand, speaking for a replay that may be later than the one in which its call began. */
+    private Errand inReplay(int replay) {
+        return replay > work.replay() ? new Errand(rules, new OrderWork(work.tx(), work.order(), replay)) : this;
     }
 
     private void announceUndone() {

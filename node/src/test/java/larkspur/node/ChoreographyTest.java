@@ -1,0 +1,253 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.ProviderRequest;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Status;
+import larkspur.node.RulesBench.Place;
+import larkspur.rules.Bytes;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.OutageClock;
+import larkspur.rules.v1.Verdict;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Takes one order through the rules in thousands of seeded ways: any order of delivery, any end to each call, poison in any
+ * service, and operators who replay and cancel at any moment. After every move its status must be true and not have gone back.
+ */
+class ChoreographyTest {
+    private static final Set<Status> FINAL = Set.of(Status.CONFIRMED, Status.REJECTED, Status.CANCELLED);
+    private static final Comparator<Order> PROGRESS = Comparator.comparingInt(Order::getReplays)
+            .thenComparingInt(Order::getStepValue)
+            .thenComparingInt(Order::getAttempt);
+
+    @Test
+    void everyInterleavingEndsWholeAndHonest() {
+        Set<Status> ends = new HashSet<>();
+        for (int seed = 0; seed < 20_000; seed++) {
+            Run run = new Run(seed);
+            try {
+                ends.add(run.play());
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed " + seed + ": " + run.story, e);
+            }
+        }
+        assertThat(ends).isEqualTo(FINAL);
+    }
+
+    private static final class Run {
+        private final RulesBench bench;
+        private final Map<String, String> verdicts = new HashMap<>();
+        /** By key: the forward operations that have executed and not been undone. */
+        private final Map<String, String> live = new HashMap<>();
+
+        private final Map<Place, OutageClock> clocks = new HashMap<>();
+        private final List<String> story = new ArrayList<>();
+        private int bookings;
+        private int captures;
+        private boolean troubled = true;
+        private Order last;
+
+        Run(long seed) {
+            bench = new RulesBench(seed, 10);
+            last = bench.place("key");
+        }
+
+        Status play() {
+            for (int move = 0; move < 60; move++) {
+                move();
+            }
+            troubled = false;
+            for (int move = 0; move() || hasDeadLetters(); move++) {
+                assertThat(move).as("moves to settle").isLessThan(500);
+            }
+            assertThat(last.getStatus()).isIn(FINAL);
+            if (last.getStatus() == Status.CONFIRMED) {
+                assertThat(live.values()).containsExactlyInAnyOrder("authorize", "reserve", "book");
+                assertThat(last.getCharge()).isEqualTo(Charge.CHARGED);
+                assertThat(last.getHold()).isEqualTo(Hold.HELD);
+            } else {
+                assertThat(live).isEmpty();
+                assertThat(last.getHold()).isEqualTo(Hold.NONE);
+            }
+            for (Place step : List.of(bench.payment, bench.stock, bench.shipping)) {
+                assertThat(step.rows).as("rows left in " + step.service.name()).isEmpty();
+            }
+            assertThat(bench.places).allMatch(place -> place.parked.isEmpty());
+            assertThat(backlog())
+                    .isEqualTo(Backlog.newBuilder()
+                            .setLimit(10)
+                            .setAccepted(1)
+                            .setSettled(1)
+                            .build());
+            return last.getStatus();
+        }
+
+        /** Returns whether the pipeline had anything of its own to do. */
+        private boolean move() {
+            List<Runnable> moves = new ArrayList<>();
+            for (Place place : bench.places) {
+                place.waitingSenders().forEach(events -> moves.add(() -> deliver(place, events.remove())));
+                if (!place.calls.isEmpty()) {
+                    moves.add(() -> end(place, place.calls.removeFirst()));
+                }
+            }
+            boolean busy = !moves.isEmpty();
+            moves.add(() -> bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(last))));
+            if (troubled && chance(0.3)) {
+                moves.add(() -> bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(last))));
+                moves.add(() -> tick(bench.places.get(1 + bench.random.nextInt(3))));
+            }
+            moves.get(bench.random.nextInt(moves.size())).run();
+            for (Place place : bench.places) {
+                while (!place.redelivered.isEmpty()) {
+                    deliver(place, place.redelivered.remove());
+                }
+            }
+            check();
+            return busy
+                    || bench.places.stream()
+                            .anyMatch(place -> !place.waitingSenders().isEmpty() || !place.calls.isEmpty());
+        }
+
+        private void deliver(Place place, Envelope event) {
+            boolean poison = troubled && !event.getSubject().isEmpty() && chance(0.08);
+            story.add(place.service.name() + (poison ? " parks " : " hears ") + KindCase.forNumber(event.getType()));
+            if (poison) {
+                place.park(event);
+            } else {
+                place.service.onEvent(place, event);
+            }
+        }
+
+        private void tick(Place step) {
+            OutageClock clock = clocks.getOrDefault(step, OutageClock.getDefaultInstance());
+            boolean down = chance(0.7);
+            clock = clock.toBuilder()
+                    .setDown(down)
+                    .setDownMillis(clock.getDownMillis() + (clock.getDown() ? bench.random.nextInt(3000) : 0))
+                    .setChanges(clock.getChanges() + (down == clock.getDown() ? 0 : 1))
+                    .build();
+            clocks.put(step, clock);
+            step.caller().onOutage(step, clock);
+        }
+
+        private void end(Place step, Call call) {
+            boolean forward = call.getOperation().equals(step.caller().forwardOperation());
+            if (troubled && forward && chance(0.15)) {
+                step.caller()
+                        .onDelayed(step, call, Duration.ofMillis(bench.random.nextInt(9000)), Duration.ofSeconds(1));
+                step.calls.add(call);
+            } else if (troubled && forward && chance(0.35)) {
+                boolean inDoubt = call.getInDoubt() || chance(0.6);
+                if (inDoubt && chance(0.5)) {
+                    execute(call);
+                }
+                step.caller()
+                        .onAbandoned(step, call.toBuilder().setInDoubt(inDoubt).build(), "down");
+            } else if (troubled && !call.getInDoubt() && chance(0.08)) {
+                step.caller().onInvalid(step, call, "400");
+            } else {
+                step.caller()
+                        .onVerdict(
+                                step,
+                                call,
+                                Verdict.newBuilder().setResult(execute(call)).build());
+            }
+        }
+
+        private String execute(Call call) {
+            String of =
+                    Bytes.decode(ProviderRequest.parser(), call.getRequest()).getOf();
+            String result = verdicts.get(call.getKey());
+            if (result == null) {
+                result = switch (call.getOperation()) {
+                    case "authorize" -> forward(call, "authorized", "declined");
+                    case "reserve" -> forward(call, "reserved", "out_of_stock");
+                    case "book" -> forward(call, "booked", "undeliverable");
+                    case "capture" -> {
+                        assertThat(live).containsEntry(of, "authorize");
+                        assertThat(++captures).isOne();
+                        yield "captured";
+                    }
+                    default -> {
+                        verdicts.put(of, "a key was used after its undo");
+                        live.remove(of);
+                        yield "nothing";
+                    }
+                };
+                verdicts.put(call.getKey(), result);
+            }
+            return result;
+        }
+
+        private String forward(Call call, String yes, String no) {
+            assertThat(live).doesNotContainValue(call.getOperation());
+            if (chance(0.1)) {
+                return no;
+            }
+            if (yes.equals("booked")) {
+                assertThat(live).containsValues("authorize", "reserve");
+                assertThat(++bookings).isOne();
+            }
+            live.put(call.getKey(), call.getOperation());
+            return yes;
+        }
+
+        private void check() {
+            Order now = bench.read(last);
+            assertThat(now.getVersion()).isGreaterThanOrEqualTo(last.getVersion() + (now.equals(last) ? 0 : 1));
+            assertThat(PROGRESS.compare(now, last)).isNotNegative();
+            if (FINAL.contains(last.getStatus())) {
+                assertThat(now.getStatus()).isEqualTo(last.getStatus());
+            }
+            if (now.getStatus() == Status.PENDING) {
+                assertThat(last.getStatus()).isEqualTo(Status.PENDING);
+            }
+            if (now.getHold() == Hold.NONE) {
+                assertThat(live).doesNotContainValue("authorize");
+                assertThat(bench.payment.calls)
+                        .noneMatch(call -> call.getOperation().equals("authorize"));
+            }
+            if (now.getCharge() == Charge.UNCHARGED || now.getCharge() == Charge.FAILED) {
+                assertThat(captures).isZero();
+            } else {
+                assertThat(now.getStatus()).isEqualTo(Status.CONFIRMED);
+            }
+            if (now.getCharge() == Charge.CHARGED) {
+                assertThat(captures).isOne();
+            }
+            if (now.getStatus() == Status.STUCK) {
+                assertThat(hasDeadLetters()).isTrue();
+            }
+            last = now;
+        }
+
+        private boolean hasDeadLetters() {
+            return backlog().getDeadLetters() > 0;
+        }
+
+        private Backlog backlog() {
+            return bench.ask(Request.newBuilder().setReadBacklog(true)).getBacklog();
+        }
+
+        private boolean chance(double probability) {
+            return bench.random.nextDouble() < probability;
+        }
+    }
+}

@@ -1,0 +1,252 @@
+package larkspur.node;
+
+import static larkspur.intake.v1.HistoryEntry.Outcome.AUTHORIZED;
+import static larkspur.intake.v1.HistoryEntry.Outcome.BOOKED;
+import static larkspur.intake.v1.HistoryEntry.Outcome.CAPTURED;
+import static larkspur.intake.v1.HistoryEntry.Outcome.RESERVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetter;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.DeadLetterPage;
+import larkspur.intake.v1.HistoryEntry;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Job;
+import larkspur.intake.v1.ListDeadLetters;
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+import larkspur.rules.v1.OutageClock;
+import larkspur.rules.v1.Verdict;
+import org.junit.jupiter.api.Test;
+
+/** What storefronts and operators are told, with the real steps behind intake. */
+class IntakeTest {
+    private final RulesBench bench = new RulesBench(1, 10);
+
+    @Test
+    void anOrderIsChargedOnlyOnceItIsConfirmed() {
+        Order order = bench.place("key");
+        assertThat(order)
+                .extracting(Order::getStatus, Order::getHold, Order::getTotal, Order::getAcceptedAt)
+                .containsExactly(Status.PENDING, Hold.UNKNOWN, 3998L, bench.wallMillis);
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        assertThat(bench.payment.calls).isEmpty();
+        bench.shipping.answer(Verdict.newBuilder().setResult("booked").setReceipt("T1"));
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getStep, Order::getCharge, Order::getTrackingNumber)
+                .containsExactly(Status.CONFIRMED, Step.DONE, Charge.CHARGING, "T1");
+        bench.payment.answer("captured");
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
+        assertThat(bench.read(order).getHistoryList())
+                .map(HistoryEntry::getOutcome)
+                .containsExactly(AUTHORIZED, RESERVED, BOOKED, CAPTURED);
+    }
+
+    @Test
+    void aKeyBelongsToOneCustomerAndOneContent() {
+        Order first = bench.place("key");
+        Reply again = bench.place("ada", "key", "tok");
+        assertThat(again.getRepeated()).isTrue();
+        assertThat(again.getOrder()).isEqualTo(first);
+        assertThat(bench.place("ada", "key", "tok_other").getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+        assertThat(bench.place("bob", "key", "tok").getOrder().getId())
+                .isNotEmpty()
+                .isNotEqualTo(first.getId());
+    }
+
+    @Test
+    void aKeyOutlastsItsOrderByAWindowWhateverTheTimeOfDay() {
+        Order finished = bench.place("finished");
+        bench.payment.answer("declined");
+        Order open = bench.place("open");
+        bench.wallMillis += Duration.ofDays(30).toMillis();
+        passWindow();
+        assertThat(bench.place("finished").getId()).isEqualTo(finished.getId());
+        passWindow();
+        assertThat(bench.place("finished").getId()).isNotEqualTo(finished.getId());
+        passWindow();
+        assertThat(bench.place("open").getId()).isEqualTo(open.getId());
+    }
+
+    @Test
+    void pagesGoFromNewestToOldestEvenIfTheClockIsSetBack() {
+        List<String> ids = new ArrayList<>();
+        for (int i = 0; i < 7; i++) {
+            bench.wallMillis -= 1000;
+            Order order = bench.place("key" + i);
+            assertThat(order.getAcceptedAt()).isEqualTo(bench.wallMillis);
+            ids.addFirst(order.getId());
+        }
+        List<String> listed = new ArrayList<>();
+        String cursor = "";
+        do {
+            OrderPage page = list(cursor).getOrders();
+            page.getOrdersList().forEach(order -> listed.add(order.getId()));
+            cursor = page.getNextCursor();
+        } while (!cursor.isEmpty());
+        assertThat(listed).isEqualTo(ids);
+        assertThat(list("nonsense").getRefusal()).isEqualTo(Refusal.BAD_CURSOR);
+    }
+
+    @Test
+    void attemptsRiseDuringAnOutageWithoutAWriteToTheOrder() {
+        Order order = bench.place("key");
+        outage(true, 0, 1);
+        Map<?, ?> before = new TreeMap<>(bench.intake.rows);
+        Order early = bench.read(order);
+        outage(true, 90_000, 1);
+        Order late = bench.read(order);
+
+        assertThat(bench.intake.rows.entrySet())
+                .filteredOn(row -> !row.getValue().equals(before.get(row.getKey())))
+                .hasSize(1);
+        assertThat(early)
+                .extracting(Order::getAttempt, Order::getReason)
+                .containsExactly(1, Reason.PAYMENT_UNAVAILABLE);
+        assertThat(early.getNextAttemptAt() - bench.wallMillis).isBetween(600L, 1000L);
+        assertThat(late.getAttempt()).isBetween(7, 8);
+        assertThat(late.getVersion()).isEqualTo(early.getVersion() + late.getAttempt() - 1);
+        assertThat(late.getNextAttemptAt() - bench.wallMillis).isBetween(90_001L, 150_000L);
+    }
+
+    @Test
+    void stuckOrdersKeepTheShopShutOnlyWhileTheirProviderIsDown() {
+        outage(true, 0, 1);
+        List<Order> orders = stuckOrders(10);
+        assertThat(bench.place("ada", "one more", "tok").getRefusal()).isEqualTo(Refusal.BACKLOG_FULL);
+        assertThat(bench.place("key0").getId()).isEqualTo(orders.getFirst().getId());
+        outage(false, 5000, 2);
+        assertThat(bench.place("ada", "one more", "tok").hasOrder()).isTrue();
+    }
+
+    @Test
+    void aBulkReplayLeavesRoomForNewOrdersAndCanBeStopped() {
+        stuckOrders(9);
+        Request.Builder start =
+                Request.newBuilder().setStartJob(StartJob.newBuilder().setId("j"));
+        bench.ask(start);
+        bench.intakeRules.upkeep(bench.intake);
+        assertThat(bench.intakeRules.upkeep(bench.intake)).isFalse();
+        assertThat(bench.ask(start).getJobs().getJobs(0))
+                .extracting(Job::getMatched, Job::getDone)
+                .containsExactly(9L, 5L);
+
+        bench.payment.answer("declined");
+        bench.intakeRules.upkeep(bench.intake);
+        bench.ask(Request.newBuilder().setStopJob("j"));
+        bench.payment.answer("declined");
+        bench.intakeRules.upkeep(bench.intake);
+        assertThat(bench.ask(start).getJobs().getJobs(0))
+                .extracting(Job::getState, Job::getDone)
+                .containsExactly(Job.State.STOPPED, 6L);
+        assertThat(bench.ask(Request.newBuilder().setReadActions(10))
+                        .getActions()
+                        .getActionsList())
+                .map(Action::getVerb)
+                .containsExactly(Verb.STOP, Verb.REPLAY);
+    }
+
+    @Test
+    void deadLettersArePagedAndFilteredByCause() {
+        stuckOrders(3);
+        Order atStock = bench.place("stock");
+        bench.payment.answer("authorized");
+        bench.stock.abandon(false);
+
+        ListDeadLetters.Builder list = ListDeadLetters.newBuilder().setLimit(3);
+        DeadLetterPage first =
+                bench.ask(Request.newBuilder().setReadDeadLetters(list)).getDeadLetters();
+        DeadLetterPage second = bench.ask(
+                        Request.newBuilder().setReadDeadLetters(list.setCursor(first.getNextCursor())))
+                .getDeadLetters();
+        assertThat(first.getDeadLettersList())
+                .map(DeadLetter::getService)
+                .containsExactly("payment", "payment", "payment");
+        assertThat(second.getDeadLettersList()).map(DeadLetter::getOrder).containsExactly(RulesBench.nameOf(atStock));
+        assertThat(second.getNextCursor()).isEmpty();
+        DeadLetterFilter.Builder filter = DeadLetterFilter.newBuilder().setReason(Reason.WAREHOUSE_UNAVAILABLE);
+        assertThat(bench.ask(Request.newBuilder().setCountDeadLetters(filter))
+                        .getCauses()
+                        .getCausesList())
+                .map(cause -> cause.getService() + " " + cause.getCount())
+                .containsExactly("stock 1");
+    }
+
+    @Test
+    void anOrderWhoseHoldHasExpiredCanBeCancelledButNotReplayed() {
+        Order order = bench.place("key");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 1000));
+        bench.stock.abandon(false);
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getHold)
+                .containsExactly(Status.STUCK, Hold.HELD);
+        bench.wallMillis += 1000;
+        assertThat(bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)))
+                        .getRefusal())
+                .isEqualTo(Refusal.HOLD_EXPIRED);
+        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.payment.answer("nothing");
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getHold)
+                .containsExactly(Status.CANCELLED, Hold.NONE);
+    }
+
+    @Test
+    void manyReplaysLeaveAShortHistory() {
+        Order order = stuckOrders(1).getFirst();
+        for (int i = 0; i < 50; i++) {
+            bench.wallMillis += 1000;
+            bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+            bench.payment.abandon(false);
+        }
+        Order last = bench.read(order);
+        assertThat(last.getReplays()).isEqualTo(50);
+        assertThat(last.getHistoryList()).hasSize(12);
+        assertThat(last.getHistoryList().getFirst().getAt()).isEqualTo(order.getAcceptedAt());
+        assertThat(last.getHistoryList().getLast().getAt()).isEqualTo(bench.wallMillis);
+    }
+
+    private List<Order> stuckOrders(int count) {
+        List<Order> orders =
+                IntStream.range(0, count).mapToObj(i -> bench.place("key" + i)).toList();
+        orders.forEach(_ -> bench.payment.abandon(false));
+        return orders;
+    }
+
+    private void outage(boolean down, long downMillis, long changes) {
+        OutageClock.Builder clock =
+                OutageClock.newBuilder().setDown(down).setDownMillis(downMillis).setChanges(changes);
+        bench.payment
+                .caller()
+                .onOutage(bench.payment, clock.setOrigin(bench.wallMillis).build());
+        bench.deliverAll();
+    }
+
+    private void passWindow() {
+        bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis();
+        bench.intakeRules.upkeep(bench.intake);
+    }
+
+    private Reply list(String cursor) {
+        return bench.ask(Request.newBuilder()
+                .setList(ListOrders.newBuilder().setCustomer("ada").setLimit(3).setCursor(cursor)));
+    }
+}

@@ -1,0 +1,243 @@
+package larkspur.node;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.random.RandomGenerator;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.intake.Intake;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.payment.Payment;
+import larkspur.rules.Bytes;
+import larkspur.rules.Caller;
+import larkspur.rules.Service;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.Verdict;
+import larkspur.shipping.Shipping;
+import larkspur.step.StepService;
+import larkspur.stock.Stock;
+
+/** The four services' rules with no runtime: a test decides which event is delivered next and how each call ends. */
+final class RulesBench {
+    static final Duration KEY_WINDOW = Duration.ofHours(24);
+
+    final Random random;
+    final Intake intakeRules;
+    final Place intake;
+    final Place payment = new Place(new StepService(new Payment()));
+    final Place stock = new Place(new StepService(new Stock()));
+    final Place shipping = new Place(new StepService(new Shipping()));
+    final List<Place> places;
+    long wallMillis = 1_800_000_000_000L;
+    long elapsedMillis;
+    private int keys;
+
+    RulesBench(long seed, long backlogLimit) {
+        random = new Random(seed);
+        intakeRules = new Intake(backlogLimit, KEY_WINDOW);
+        intake = new Place(intakeRules);
+        places = List.of(intake, payment, stock, shipping);
+    }
+
+    Reply ask(Request.Builder request) {
+        return intakeRules.answer(intake, request.build());
+    }
+
+    Reply place(String customer, String key, String token) {
+        Basket.Builder basket = Basket.newBuilder()
+                .addLines(Line.newBuilder().setSku("TEAPOT").setQuantity(2).setUnitPrice(1999))
+                .setCurrency("USD");
+        return ask(Request.newBuilder()
+                .setPlace(PlaceOrder.newBuilder()
+                        .setCustomer(customer)
+                        .setIdempotencyKey(key)
+                        .setPaymentToken(token)
+                        .setBasket(basket)));
+    }
+
+    Order place(String key) {
+        return place("ada", key, "tok").getOrder();
+    }
+
+    Order read(Order order) {
+        return ask(Request.newBuilder().setRead(ReadOrder.newBuilder().setOrder(nameOf(order))))
+                .getOrder();
+    }
+
+    static OrderName nameOf(Order order) {
+        return OrderName.newBuilder()
+                .setCustomer(order.getCustomer())
+                .setId(order.getId())
+                .build();
+    }
+
+    void deliverAll() {
+        while (places.stream().anyMatch(place -> !place.waitingSenders().isEmpty())) {
+            for (Place place : places) {
+                place.waitingSenders().forEach(events -> place.service.onEvent(place, events.remove()));
+            }
+        }
+    }
+
+    /** One service's store, and the transaction on it. */
+    final class Place implements Transaction {
+        final Service service;
+        final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
+        final List<Call> calls = new ArrayList<>();
+        final Map<ByteString, List<Envelope>> parked = new HashMap<>();
+        private final Map<String, Deque<Envelope>> inbox = new LinkedHashMap<>();
+
+        Place(Service service) {
+            this.service = service;
+        }
+
+        Caller caller() {
+            return (Caller) service;
+        }
+
+        List<Deque<Envelope>> waitingSenders() {
+            return inbox.values().stream().filter(events -> !events.isEmpty()).toList();
+        }
+
+        void park(Envelope event) {
+            parked.computeIfAbsent(event.getSubject(), _ -> new ArrayList<>()).add(event);
+            service.onParked(this, event, "poison");
+        }
+
+        /** Answers the oldest call, and lets all that follows from it happen. */
+        void answer(String result) {
+            answer(Verdict.newBuilder().setResult(result));
+        }
+
+        void answer(Verdict.Builder verdict) {
+            deliverAll();
+            caller().onVerdict(this, calls.removeFirst(), verdict.build());
+            deliverAll();
+        }
+
+        void abandon(boolean inDoubt) {
+            deliverAll();
+            caller().onAbandoned(
+                            this,
+                            calls.removeFirst().toBuilder().setInDoubt(inDoubt).build(),
+                            "down");
+            deliverAll();
+        }
+
+        @Override
+        public ByteString get(ByteString key) {
+            return rows.get(key);
+        }
+
+        @Override
+        public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
+            for (var row : rows.subMap(from, to).entrySet()) {
+                if (!visitor.test(row.getKey(), row.getValue())) {
+                    return;
+                }
+            }
+        }
+
+        @Override
+        public void insert(ByteString key, ByteString value) {
+            if (rows.put(key, value) != null) {
+                throw new AssertionError("inserted a row that exists: " + key);
+            }
+        }
+
+        @Override
+        public void put(ByteString key, ByteString value) {
+            rows.put(key, value);
+        }
+
+        @Override
+        public void delete(ByteString key) {
+            rows.remove(key);
+        }
+
+        @Override
+        public void deleteRange(ByteString from, ByteString to) {
+            rows.subMap(from, to).clear();
+        }
+
+        @Override
+        public void publish(Envelope event) {
+            if (!service.publishes().contains(event.getType())) {
+                throw new AssertionError(service.name() + " doesn't declare event " + event.getType());
+            }
+            for (Place other : places) {
+                if (!other.equals(this) && other.service.reactsTo().contains(event.getType())) {
+                    other.inbox
+                            .computeIfAbsent(service.name(), _ -> new ArrayDeque<>())
+                            .add(event);
+                }
+            }
+        }
+
+        @Override
+        public void call(Call call) {
+            calls.add(
+                    call.getKey().isEmpty()
+                            ? call.toBuilder()
+                                    .setKey("key-" + ++keys)
+                                    .clearInDoubt()
+                                    .build()
+                            : call);
+        }
+
+        @Override
+        public List<Envelope> parked(ByteString subject) {
+            return parked.getOrDefault(subject, List.of());
+        }
+
+        @Override
+        public List<Envelope> takeParked(ByteString subject) {
+            List<Envelope> events = parked(subject);
+            parked.remove(subject);
+            return events;
+        }
+
+        final Deque<Envelope> redelivered = new ArrayDeque<>();
+
+        @Override
+        public void redeliver(Envelope event) {
+            redelivered.add(event);
+        }
+
+        @Override
+        public void awaitChange(ByteString key) {}
+
+        @Override
+        public long wallMillis() {
+            return wallMillis;
+        }
+
+        @Override
+        public long elapsedMillis() {
+            return elapsedMillis;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+    }
+}

@@ -1,0 +1,138 @@
+package larkspur.providers;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Address;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.events.v1.ProviderRequest;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Verdict;
+import larkspur.saga.Provider;
+import larkspur.saga.Provider.Answer;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpProviderTest {
+    private static final Basket BASKET = Basket.newBuilder()
+            .addLines(Line.newBuilder().setSku("TEA\"POT").setQuantity(2).setUnitPrice(5))
+            .setShipTo(Address.newBuilder()
+                    .setName("Zoë")
+                    .setLine1("1 St")
+                    .setCity("X")
+                    .setPostalCode("1")
+                    .setCountry("US"))
+            .build();
+    private static final Call AUTHORIZE = call(
+            "authorize",
+            ProviderRequest.newBuilder()
+                    .setBasket(BASKET)
+                    .setAmount(10)
+                    .setCurrency("USD")
+                    .setPaymentToken("tok_1"));
+
+    private final List<HttpRequest> sent = new ArrayList<>();
+    private final List<Answer> answers = new ArrayList<>();
+
+    @Test
+    void eachProviderIsToldOnlyWhatItNeeds() {
+        Provider provider = answering(new HttpClient.NotSent("down"));
+        provider.send(AUTHORIZE, answers::add);
+        provider.send(call("book", ProviderRequest.newBuilder().setBasket(BASKET)), answers::add);
+        provider.send(call("capture", ProviderRequest.newBuilder().setOf("k0").setCurrency("USD")), answers::add);
+        provider.close(AUTHORIZE, answers::add);
+
+        assertThat(sent)
+                .map(request -> request.path() + " " + new String(request.body(), UTF_8).replace('"', '\''))
+                .containsExactly(
+                        "/v1/authorize {'order':'o1','customer':'c1','amount':10,'currency':'USD','payment_token':'tok_1',"
+                                + "'skus':['TEA\\'POT']}",
+                        "/v1/book {'order':'o1','customer':'c1','lines':[{'sku':'TEA\\'POT','quantity':2}],"
+                                + "'ship_to':{'name':'Zoë','line1':'1 St','city':'X','postal_code':'1','country':'US'}}",
+                        "/v1/capture {'order':'o1','of':'k0','amount':0,'currency':'USD'}",
+                        "/v1/lookup {'order':'o1','close':'k1'}");
+        assertThat(sent.getFirst().headers().get("idempotency-key")).isEqualTo("k1");
+        assertThat(answers).hasSize(4).allMatch(Provider.Refused.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "400,Invalid",
+        "409,InDoubt",
+        "422,InDoubt",
+        "429,Throttled",
+        "500,InDoubt",
+        "502,InDoubt",
+        "503,Refused"
+    })
+    void onlyDocumentedRefusalsAreCertain(int status, String expected) {
+        answering(response(status, "{}")).send(AUTHORIZE, answers::add);
+        assertThat(answers.getFirst().getClass().getSimpleName()).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "null",
+                "{}",
+                "[]",
+                "{'result':",
+                "<html>",
+                "{'result':'authorized','expires_at':'soon'}",
+                "{'verdicts':[{}]}"
+            })
+    void anUnreadableAnswerLeavesTheCallInDoubt(String body) {
+        answering(response(200, body)).send(AUTHORIZE, answers::add);
+        answering(response(200, body)).close(AUTHORIZE, answers::add);
+        assertThat(answers).hasSize(2).allMatch(Provider.InDoubt.class::isInstance);
+    }
+
+    @Test
+    void closingAdoptsOnlyTheVerdictOfItsOwnKey() {
+        String other = "{'key':'k0','result':'declined'}";
+        String own = "{'key':'k1','result':'authorized','expires_at':'1970-01-01T00:00:01Z','new_field':1}";
+        answering(response(200, "{'verdicts':[" + other + "]}")).close(AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + other + "," + own + "]}")).close(AUTHORIZE, answers::add);
+        assertThat(answers)
+                .containsExactly(
+                        new Provider.Blocked(),
+                        new Provider.Decided(Verdict.newBuilder()
+                                .setResult("authorized")
+                                .setExpiresAt(1000)
+                                .build()));
+    }
+
+    private Provider answering(HttpClient.Result result) {
+        HttpClient client = (request, _, callback) -> {
+            sent.add(request);
+            callback.accept(result);
+        };
+        return new HttpProvider(client, Duration.ofSeconds(1));
+    }
+
+    private static HttpResponse response(int status, String body) {
+        return HttpResponse.of(
+                status, "application/json", body.replace('\'', '"').getBytes(UTF_8));
+    }
+
+    private static Call call(String operation, ProviderRequest.Builder request) {
+        return Call.newBuilder()
+                .setOperation(operation)
+                .setSubject(OrderRef.of("c1", 1).key())
+                .setReference("o1")
+                .setKey("k1")
+                .setRequest(request.build().toByteString())
+                .build();
+    }
+}
