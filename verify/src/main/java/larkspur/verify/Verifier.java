@@ -17,6 +17,7 @@ import larkspur.verify.checks.Terms;
 import larkspur.verify.gather.Gatherer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Checks a cluster's recorded histories against the cluster and the ledgers. It only reads.
@@ -77,11 +78,9 @@ public record Verifier(
 
     private Terms terms(Gatherer gatherer, List<History> histories) throws IOException, InterruptedException {
         JsonNode backlog = gatherer.cluster().path("backlog");
-        // Each shard has a share of the limit, so 90% is promised only of a load that spreads as flash does.
         boolean limitApplies = backlog.path("limit").isNumber()
                 && backlog.path("unanswered_shards").isEmpty()
-                && histories.stream()
-                        .allMatch(history -> history.run().getWorkloadName().equals("flash"));
+                && histories.stream().allMatch(Verifier::spreadsEvenly);
         List<Long> replays = histories.stream()
                 .flatMap(history -> history.events().stream())
                 .filter(event -> event.getKind() == Event.Kind.REPLAY
@@ -100,6 +99,15 @@ public record Verifier(
                         : null,
                 replays,
                 gatherer.stock());
+    }
+
+    /** Each shard has its own share of the backlog limit, so 90% of the whole is promised only of a load like flash. */
+    private static boolean spreadsEvenly(History history) {
+        JsonNode customers =
+                JsonMapper.shared().readTree(history.run().getWorkloadJson()).path("customers");
+        return customers.path("count").asLong(0) >= 1_000_000
+                && customers.path("zipf").asDouble(0) <= 0.5
+                && customers.path("hot_share").asDouble(0) <= 0.01;
     }
 
     private static Verdict.Line line(Promise promise, Findings findings, Terms terms) {

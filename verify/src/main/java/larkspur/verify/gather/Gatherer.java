@@ -52,6 +52,8 @@ public final class Gatherer implements AutoCloseable {
     public Gatherer(Target target, List<History> histories) throws IOException {
         this.histories = histories;
         this.scratch = Files.createTempDirectory(target.historyDir(), ".verify-");
+        // For Ctrl-C. The files in it ask later, and so go first.
+        scratch.toFile().deleteOnExit();
         this.storefront = new Storefront(target);
         this.payment = new Ledger("payment", target.paymentUrl());
         this.warehouse = new Ledger("warehouse", target.warehouseUrl());

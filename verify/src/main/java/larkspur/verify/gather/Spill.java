@@ -39,6 +39,9 @@ final class Spill<T extends MessageLite> {
         this.key = key;
         this.buffers = new ByteArrayOutputStream[slices];
         Arrays.setAll(buffers, _ -> new ByteArrayOutputStream());
+        for (int slice = 0; slice < slices; slice++) {
+            file(slice).toFile().deleteOnExit();
+        }
     }
 
     void add(T record) {
