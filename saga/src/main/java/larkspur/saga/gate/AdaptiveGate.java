@@ -142,6 +142,9 @@ public final class AdaptiveGate implements Gate {
             }
 
             private void heard(long now) {
+                if (probe) {
+                    probes.hurry(now);
+                }
                 if (silence.answered(watch, probe, now) >= RESTART_AFTER_NANOS) {
                     rate.restart(now);
                 }

@@ -26,7 +26,7 @@ final class Probes {
         this.random = random;
     }
 
-    /** An operation fell silent, which may be brief, or returned, as the others then may have. */
+    /** An operation fell silent, which may be brief, or answered a probe, as the others then may. */
     void hurry(long now) {
         changedAt = now;
         dueAt = Math.min(dueAt, now);
@@ -48,7 +48,7 @@ final class Probes {
             }
             lastProbe = ++sent;
             long gap = Math.clamp((now - changedAt) / 3, MIN_GAP_NANOS, MAX_GAP_NANOS);
-            dueAt = now + (long) (gap * random.nextDouble(0.85, 1.15));
+            dueAt = now + (long) (gap * random.nextDouble(0.9, 1.1));
             return true;
         }
     }

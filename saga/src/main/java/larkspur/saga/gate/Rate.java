@@ -12,32 +12,40 @@ final class Rate {
     /** Even an open gate paces, so that the first 429 is back before much of a burst has left. */
     private static final double CEILING = 100_000;
 
-    private static final double FLOOR = 0.2;
-    private static final double RESTART = 50;
+    /** Keeps a run of bad luck from shutting out a node that makes only a few calls a second. */
+    private static final double TOEHOLD = 0.6;
+
+    private static final double RESTART = 25;
+
+    /** Operations that return within this many slots of each other share one restart. */
+    private static final int RETURN_SLOTS = 50;
 
     /** The window is a whole second, as a provider that counts by the second refuses only at the end of each. */
     private static final int SLOTS = 10;
 
     private static final long SLOT_NANOS = 100_000_000;
-    private static final double CLIMB_PER_SLOT = 1.11;
+    private static final double CLIMB_PER_SLOT = 1.12;
     private static final double CREEP_PER_SLOT = 1.01;
 
     /** At a few calls a second, a second without a 429 is luck. It takes this many calls, or slots, to mean more. */
     private static final int CALM_REQUESTS = 30;
 
-    private static final int CALM_SLOTS = 100;
+    private static final int CALM_SLOTS = 30;
 
     /** A few of the callers' 5 ms rounds, so that a late one loses nothing. */
     private static final double BURST_SECONDS = 0.02;
+
+    private static final int MAX_BURST = 600;
 
     /** Requests that were not throttled, by the slot of their permit. */
     private final int[] accepted = new int[SLOTS];
 
     private long slot;
     private long throttledSlot = -CALM_SLOTS;
+    private long restartedSlot = -RETURN_SLOTS;
     private long requestsSinceThrottled;
     private double perSecond = CEILING;
-    private double tokens = CEILING * BURST_SECONDS;
+    private double tokens = MAX_BURST;
     private long filledAt;
 
     boolean allows(long now) {
@@ -52,7 +60,7 @@ final class Rate {
     }
 
     long burst() {
-        return 2 + (long) (perSecond * BURST_SECONDS);
+        return Math.min(MAX_BURST, 2 + (long) (perSecond * BURST_SECONDS));
     }
 
     /** Counts a request, and returns the slot under which to report on it. */
@@ -86,7 +94,14 @@ final class Rate {
     /** Starts low for an operation that returns with a backlog, but leaves room for those that kept working. */
     void restart(long now) {
         advance(now);
-        perSecond = Math.min(perSecond, Math.max(RESTART, 2 * acceptedPerSecond()));
+        if (slot - restartedSlot < RETURN_SLOTS) {
+            return;
+        }
+        double working = acceptedPerSecond();
+        perSecond = Math.min(perSecond, Math.max(RESTART, 2 * working));
+        if (working < RESTART / 2) {
+            restartedSlot = slot;
+        }
     }
 
     /** Requests a second, or infinity while the gate is open. */
@@ -113,10 +128,10 @@ final class Rate {
         return perSecond * (calm ? CLIMB_PER_SLOT : CREEP_PER_SLOT);
     }
 
-    /** The headroom is 21% at 10 requests a second, 11% at 1,000 and 3% at 30,000. */
+    /** The headroom is 20% up to 70 requests a second, 13% at 1,000 and 3% at 30,000. */
     private double share() {
-        double rate = Math.max(FLOOR, acceptedPerSecond());
-        return rate * (1 + Math.clamp(0.26 - 0.022 * Math.log(rate), 0.02, 0.21));
+        double rate = acceptedPerSecond();
+        return TOEHOLD + rate * (1 + Math.clamp(0.32 - 0.028 * Math.log1p(rate), 0.02, 0.2));
     }
 
     private double acceptedPerSecond() {
@@ -124,7 +139,8 @@ final class Rate {
         for (int count : accepted) {
             sum += count;
         }
-        return sum;
+        // A node that has only just returned must not take its empty window for a tiny share.
+        return (double) sum * SLOTS / Math.min(SLOTS, slot - restartedSlot + 1);
     }
 
     private void count(long permitSlot, int requests) {

@@ -18,19 +18,25 @@ final class Silence {
     private static final double MIN_PATIENCE_NANOS = 50e6;
     private static final double MAX_PATIENCE_NANOS = 10e9;
     private static final double PATIENCE_STEP = 0.005;
+
+    /** As an outage begins only slow answers are left. Learning from every one, patience would outgrow the silence. */
+    private static final long SAMPLE_NANOS = 10_000_000;
+
     private static final long NOT_SILENT = -1;
 
     /** One call. Once it is judged, it knows its place among all calls and among first attempts. */
     static final class Watch {
         private final long permittedAt;
         private final boolean firstAttempt;
+        private final boolean sample;
         private boolean ignored;
         private long call = -1;
         private long first;
 
-        private Watch(long permittedAt, boolean firstAttempt) {
+        private Watch(long permittedAt, boolean firstAttempt, boolean sample) {
             this.permittedAt = permittedAt;
             this.firstAttempt = firstAttempt;
+            this.sample = sample;
         }
 
         /** The call never reached the operation. */
@@ -39,7 +45,7 @@ final class Silence {
         }
     }
 
-    private final LongConsumer onChange;
+    private final LongConsumer onSilence;
 
     /** The calls permitted within the patience, so at most the rate's ceiling times that. */
     private final ArrayDeque<Watch> young = new ArrayDeque<>();
@@ -47,19 +53,23 @@ final class Silence {
     /** When a call is overdue. It follows the lower quartile of the latency: of a run, some should be that quick. */
     private double patienceNanos = 500e6;
 
+    private long nextSampleAt;
     private long judgedCalls;
     private long judgedFirsts;
     private long answeredCall;
     private long answeredFirst;
     private long silentSince = NOT_SILENT;
 
-    /** @param onChange is told the time whenever a silence begins or ends */
-    Silence(LongConsumer onChange) {
-        this.onChange = onChange;
+    /** @param onSilence is told the time whenever a silence begins */
+    Silence(LongConsumer onSilence) {
+        this.onSilence = onSilence;
     }
 
     Watch watch(Lane lane, long now) {
-        var watch = new Watch(now, lane != Lane.RETRY);
+        var watch = new Watch(now, lane != Lane.RETRY, now >= nextSampleAt);
+        if (watch.sample) {
+            nextSampleAt = now + SAMPLE_NANOS;
+        }
         young.addLast(watch);
         return watch;
     }
@@ -84,15 +94,16 @@ final class Silence {
         answeredFirst = Math.max(answeredFirst, watch.first);
 
         long latency = now - watch.permittedAt;
-        patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
+        if (watch.sample) {
+            patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
+        }
         long ended = 0;
         if (silentSince != NOT_SILENT && judgedFirsts - answeredFirst < RUN) {
             ended = now - silentSince;
             silentSince = NOT_SILENT;
-            onChange.accept(now);
             if (!probe) {
                 // A false alarm: the provider has become slow, and small steps would take too long to learn it.
-                patienceNanos = Math.max(patienceNanos, 2.0 * latency);
+                patienceNanos = Math.max(patienceNanos, 2.0 * latency - patienceNanos);
             }
         }
         patienceNanos = Math.clamp(patienceNanos, MIN_PATIENCE_NANOS, MAX_PATIENCE_NANOS);
@@ -105,7 +116,7 @@ final class Silence {
         }
         if (silentSince == NOT_SILENT && judgedFirsts - answeredFirst >= RUN) {
             silentSince = now;
-            onChange.accept(now);
+            onSilence.accept(now);
         }
     }
 
