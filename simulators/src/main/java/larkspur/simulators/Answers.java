@@ -15,6 +15,8 @@ final class Answers {
     static final HttpResponse GARBAGE = HttpResponse.of(200, JSON, "{\"resu<html>Bad gateway".getBytes(UTF_8));
     static final HttpResponse READY = json(Map.of("status", "ok"));
 
+    static final HttpResponse OVERLOADED = problem(503, "overloaded", "the simulator itself is overloaded");
+
     private record Verdict(
             @Nullable String key,
             @Nullable Operation operation,
@@ -36,6 +38,10 @@ final class Answers {
 
     static HttpResponse invalid(String detail) {
         return problem(400, Result.INVALID.toString(), detail);
+    }
+
+    static HttpResponse invalid(BadInput why) {
+        return invalid(String.valueOf(why.getMessage()));
     }
 
     static HttpResponse wrongMethod(String allowed) {

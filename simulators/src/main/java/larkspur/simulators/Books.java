@@ -109,7 +109,7 @@ final class Books {
         return lines;
     }
 
-    /** The lines of a ledger up to a number, which must be written. Each small chunk is read when it is asked for. */
+    /** The lines of a ledger up to a number, which must be written. Each small chunk is read when it is asked for, by any thread. */
     Stream<List<Row>> chunksOf(Table ledger, long last) {
         return Stream.iterate(
                 chunk(ledger, 1, last),

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
+import larkspur.simulators.Keys.Claim;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class Desk {
     /** Past either, a call is turned away without a line: it is the simulator that is overloaded, not the provider. */
-    private static final int MOST_CALLS_HELD = 500_000;
+    private static final int MOST_CALLS_HELD = 300_000;
 
     private static final long MOST_BYTES_HELD = 256L << 20;
     private static final Duration LATE_AT_THE_LATEST = Duration.ofSeconds(30);
     private static final double LONGEST_LATENESS_S = 2;
 
+    private record Call(Request request, Exchange exchange, Instant receivedAt, Conditions.Fate fate) {
+        boolean suffers(Fault fault) {
+            return fate.fault() == fault;
+        }
+    }
+
     private final Loop loop;
+    private final Alarms alarms;
     private final InstantSource clock;
     private final RandomGenerator random;
     private final Books books;
@@ -35,8 +43,8 @@ final class Desk {
     private final Capacity capacity;
     private final Effects effects;
 
-    /** By order: a call that waits for its effect has no line yet, and a fault's match must see it all the same. */
-    private final Map<String, Call> undecided = new HashMap<>();
+    /** By order, while any rule is in force: a call that waits for its effect has no line yet, and a fault's match must see it all the same. */
+    private final Map<String, Contents> undecided = new HashMap<>();
 
     private int callsHeld;
     private long bytesHeld;
@@ -50,6 +58,7 @@ final class Desk {
             Keys keys,
             Capacity capacity) {
         this.loop = loop;
+        this.alarms = new Alarms(loop);
         this.clock = clock;
         this.random = random;
         this.books = books;
@@ -57,6 +66,12 @@ final class Desk {
         this.keys = keys;
         this.capacity = capacity;
         this.effects = new Effects(books, keys, conditions, random);
+    }
+
+    /** Takes a call that names no order, and so can have no line. */
+    void turnAway(BadInput why, Exchange exchange) {
+        books.stats().calls++;
+        exchange.respond(Answers.invalid(why));
     }
 
     void probe(Operation operation, Exchange exchange) {
@@ -74,63 +89,56 @@ final class Desk {
         }
     }
 
-    void receive(Operation operation, Exchange exchange) {
+    void receive(Request request, Exchange exchange) {
         books.stats().calls++;
         if (callsHeld >= MOST_CALLS_HELD || bytesHeld >= MOST_BYTES_HELD) {
-            exchange.respond(Answers.problem(503, "overloaded", "the simulator holds too many calls"));
+            exchange.respond(Answers.OVERLOADED);
             return;
         }
-        Contents contents = Contents.parse(exchange.request().body());
-        boolean collapsed = capacity.isCollapsed();
-        Conditions.Fate fate =
-                collapsed ? Conditions.Fate.NONE : conditions.drawFate(operation, () -> tagsOfOrder(contents));
-        String key = operation == Operation.LOOKUP
-                ? null
-                : unquote(exchange.request().headers().get("idempotency-key"));
-        Call call = new Call(exchange, operation, key, contents, now(), fate);
         callsHeld++;
-        bytesHeld += exchange.request().body().length;
-
-        Instant due = call.receivedAt().plus(fate.delay());
+        bytesHeld += request.bodyBytes();
+        boolean collapsed = capacity.isCollapsed();
+        Conditions.Fate fate = collapsed
+                ? Conditions.Fate.NONE
+                : conditions.drawFate(request.operation(), () -> tagsOfOrder(request.contents()));
+        Call call = new Call(request, exchange, now(), fate);
         Result rejection = collapsed ? Result.COLLAPSED : rejection(call);
         if (rejection != null) {
-            record(call, Outcome.of(rejection), call.receivedAt(), due, false);
+            record(call, null, Outcome.of(rejection), call.receivedAt, fate.delay());
             return;
         }
-        Duration latency = conditions.settings.drawLatency(operation, random);
-        Outcome known = key == null ? null : keys.begin(key, call);
-        if (known == null) {
-            start(call, fate.delay().plus(latency));
-        } else {
-            record(call, known, call.receivedAt(), known.replayed() ? due.plus(latency) : due, false);
+        Duration latency = fate.delay().plus(conditions.settings.drawLatency(request.operation(), random));
+        switch (request.key() == null ? null : keys.claim(request.key(), request.fingerprint(), call.receivedAt)) {
+            case null -> start(call, null, latency);
+            case Claim claim -> start(call, claim, latency);
+            case Keys.Decided(Outcome known) ->
+                record(call, null, known, call.receivedAt, known.replayed() ? latency : fate.delay());
         }
     }
 
     /** What stops a call before its key is looked at. */
     private @Nullable Result rejection(Call call) {
-        Fault fault = call.fate().fault();
-        if (fault == Fault.REFUSE) return Result.REFUSED;
-        if (fault == Fault.HANG) return Result.HUNG;
-        if (fault == Fault.RESET) return Result.RESET;
+        if (call.suffers(Fault.REFUSE)) return Result.REFUSED;
+        if (call.suffers(Fault.HANG)) return Result.HUNG;
+        if (call.suffers(Fault.RESET)) return Result.RESET;
         if (!capacity.admit()) return Result.THROTTLED;
-        return call.flaw() == null ? null : Result.INVALID;
+        return call.request.flaw() == null ? null : Result.INVALID;
     }
 
-    private void start(Call call, Duration latency) {
-        Instant due = call.receivedAt().plus(latency);
-        if (latency.isZero() && call.fate().fault() != Fault.LATE) {
-            execute(call, due);
-            return;
-        }
-        undecided.putIfAbsent(call.contents().order(), call);
+    private void start(Call call, @Nullable Claim claim, Duration latency) {
+        Contents contents = call.request.contents();
+        boolean listed = !conditions.rules.isEmpty() && undecided.putIfAbsent(contents.order(), contents) == null;
         Runnable execute = () -> {
-            undecided.remove(call.contents().order(), call);
-            execute(call, due);
+            if (listed) {
+                undecided.remove(contents.order());
+            }
+            Instant now = now();
+            record(call, claim, execute(call, claim, now), now, latency);
         };
-        if (call.fate().fault() == Fault.LATE) {
-            afterCallerGivesUp(call.exchange(), execute);
+        if (call.suffers(Fault.LATE)) {
+            afterCallerGivesUp(call.exchange, execute);
         } else {
-            loop.schedule(Duration.ofNanos(random.nextLong(latency.toNanos())), execute);
+            alarms.at(loop.nanoTime() + random.nextLong(latency.toNanos() + 1), execute);
         }
     }
 
@@ -145,79 +153,70 @@ final class Desk {
         });
     }
 
-    private void execute(Call call, Instant due) {
-        Instant now = now();
-        String key = call.key();
-        if (key != null && keys.get(key).getBlocked()) {
-            record(call, Outcome.of(Result.BLOCKED), now, due, true);
-            return;
+    private Outcome execute(Call call, @Nullable Claim claim, Instant now) {
+        if (claim != null && claim.isBlocked()) {
+            return Outcome.of(Result.BLOCKED);
         }
-        Outcome outcome = call.fate().executes() ? effects.execute(call, now) : Outcome.of(Result.ERROR);
-        if (key != null) {
-            keys.save(key, heard(call, outcome), call.receivedAt());
+        Outcome outcome = call.fate.executes() ? effects.execute(call.request, now) : Outcome.of(Result.ERROR);
+        if (claim != null) {
+            claim.save(heard(call, outcome), outcome.made(), call.receivedAt);
         }
-        record(call, outcome, now, due, true);
+        return outcome;
     }
 
     /** A saved error hides what a call newly came to. It can't take back what its key had already decided. */
     private static Outcome heard(Call call, Outcome outcome) {
         boolean fresh = !outcome.replayed() && (outcome.result().isVerdict() || outcome.result() == Result.LOOKED_UP);
-        return fresh && call.fate().fault() == Fault.SAVED_ERROR ? Outcome.of(Result.ERROR) : outcome;
+        return fresh && call.suffers(Fault.SAVED_ERROR) ? Outcome.of(Result.ERROR) : outcome;
     }
 
-    private void record(Call call, Outcome outcome, Instant now, Instant due, boolean hasKey) {
+    /** Writes the call's line, and answers once that is safe and the latency has passed. */
+    private void record(Call call, @Nullable Claim claim, Outcome outcome, Instant now, Duration latency) {
+        Request request = call.request;
         HttpResponse answer = answer(call, heard(call, outcome));
+        Instant due = call.receivedAt.plus(latency);
         Instant answerAt = due.isAfter(now) ? due : now;
         books.append(new LedgerLine(
                 LedgerLine.VERSION,
                 books.nextSeq(),
-                call.contents().order(),
-                call.key(),
-                call.operation(),
+                request.contents().order(),
+                request.key(),
+                request.operation(),
                 outcome.executed(),
                 outcome.result(),
                 outcome.expiresAt(),
                 outcome.trackingNumber(),
-                outcome.undone(),
+                outcome.undone().isEmpty() ? null : outcome.undone(),
                 outcome.replayed(),
-                call.fate().fault(),
+                call.fate.fault(),
                 answer == null ? null : answer.status(),
-                call.receivedAt(),
+                call.receivedAt,
                 now,
                 answer == null ? null : answerAt,
-                call.contents()));
-        Runnable finish = () -> finish(call, answer, hasKey);
+                request.contents()));
         long answerNanos = loop.nanoTime() + Duration.between(now, answerAt).toNanos();
-        books.afterWritten(() -> {
-            long waitNanos = answerNanos - loop.nanoTime();
-            if (waitNanos > 0) {
-                loop.schedule(Duration.ofNanos(waitNanos), finish);
-            } else {
-                finish.run();
-            }
-        });
+        books.afterWritten(() -> alarms.at(answerNanos, () -> finish(call, claim, answer)));
     }
 
     private @Nullable HttpResponse answer(Call call, Outcome heard) {
-        Fault fault = call.fate().fault();
-        if (heard.result().status == null || fault == Fault.LOSE_REPLY || fault == Fault.LATE) return null;
-        if (fault == Fault.GARBAGE) return Answers.GARBAGE;
-        if (heard.result() == Result.INVALID) return Answers.invalid(Objects.requireNonNull(call.flaw()));
+        if (heard.result().status == null || call.suffers(Fault.LOSE_REPLY) || call.suffers(Fault.LATE)) return null;
+        if (call.suffers(Fault.GARBAGE)) return Answers.GARBAGE;
+        if (heard.result() == Result.INVALID) return Answers.invalid(Objects.requireNonNull(call.request.flaw()));
         if (heard.result() == Result.LOOKED_UP)
-            return Answers.verdicts(books.linesOf(call.contents().order()));
+            return Answers.verdicts(books.linesOf(call.request.contents().order()));
         return Answers.of(heard);
     }
 
-    private void finish(Call call, @Nullable HttpResponse answer, boolean hasKey) {
+    private void finish(Call call, @Nullable Claim claim, @Nullable HttpResponse answer) {
         callsHeld--;
-        bytesHeld -= call.exchange().request().body().length;
-        if (hasKey && call.key() != null) {
-            keys.end(call.key());
+        bytesHeld -= call.request.bodyBytes();
+        if (claim != null) {
+            claim.letGo();
         }
         if (answer != null) {
-            call.exchange().respond(answer);
-        } else if (call.fate().fault() == Fault.RESET) {
-            call.exchange().closeConnection();
+            call.exchange.respond(answer);
+        } else if (call.suffers(Fault.RESET)) {
+            call.exchange.closeConnection();
         }
     }
 
@@ -226,20 +225,12 @@ final class Desk {
         if (tags.isEmpty()) {
             books.linesOf(contents.order())
                     .forEach(line -> tags.addAll(line.contents().tags()));
-            Call waiting = undecided.get(contents.order());
-            if (waiting != null) {
-                tags.addAll(waiting.contents().tags());
-            }
+            tags.addAll(undecided.getOrDefault(contents.order(), contents).tags());
         }
         return tags;
     }
 
     private Instant now() {
         return clock.instant().truncatedTo(ChronoUnit.MICROS);
-    }
-
-    private static @Nullable String unquote(@Nullable String key) {
-        boolean quoted = key != null && key.length() > 1 && key.startsWith("\"") && key.endsWith("\"");
-        return key != null && quoted ? key.substring(1, key.length() - 1) : key;
     }
 }

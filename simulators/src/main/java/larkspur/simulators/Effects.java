@@ -33,17 +33,17 @@ final class Effects {
     }
 
     /** Takes a valid call, whose line must be the next in the ledger. */
-    Outcome execute(Call call, Instant now) {
-        return switch (call.operation()) {
-            case AUTHORIZE -> authorize(call, now);
-            case CAPTURE -> capture(requireNonNull(call.contents().of()), now);
-            case VOID -> undo(call, Operation.AUTHORIZE, Result.VOIDED, now);
-            case RESERVE -> reserve(call);
-            case RELEASE -> undo(call, Operation.RESERVE, Result.RELEASED, now);
-            case BOOK -> book(call);
-            case UNBOOK -> undo(call, Operation.BOOK, Result.UNBOOKED, now);
+    Outcome execute(Request request, Instant now) {
+        return switch (request.operation()) {
+            case AUTHORIZE -> authorize(request, now);
+            case CAPTURE -> capture(requireNonNull(request.contents().of()), now);
+            case VOID -> undo(request, Operation.AUTHORIZE, Result.VOIDED, now);
+            case RESERVE -> reserve(request);
+            case RELEASE -> undo(request, Operation.RESERVE, Result.RELEASED, now);
+            case BOOK -> book(request);
+            case UNBOOK -> undo(request, Operation.BOOK, Result.UNBOOKED, now);
             case LOOKUP -> {
-                String close = call.contents().close();
+                String close = request.contents().close();
                 if (close != null) {
                     keys.put(close, keys.get(close).toBuilder().setBlocked(true));
                 }
@@ -52,13 +52,13 @@ final class Effects {
         };
     }
 
-    private Outcome authorize(Call call, Instant now) {
-        if (requireNonNull(call.contents().paymentToken()).startsWith(DECLINED_TOKENS)) {
+    private Outcome authorize(Request request, Instant now) {
+        if (requireNonNull(request.contents().paymentToken()).startsWith(DECLINED_TOKENS)) {
             return Outcome.of(Result.DECLINED);
         }
         Instant expiresAt = now.plus(Micros.seconds(conditions.settings.holdLifetimeS()));
-        keep(call, Effect.newBuilder().setExpiresMicros(Micros.of(expiresAt)));
-        return new Outcome(Result.AUTHORIZED, expiresAt, null, null, false);
+        List<Effect> made = made(request, Effect.newBuilder().setExpiresMicros(Micros.of(expiresAt)));
+        return new Outcome(Result.AUTHORIZED, expiresAt, null, made, List.of(), false);
     }
 
     /** A hold that is already captured is captured again. */
@@ -74,9 +74,9 @@ final class Effects {
         return Outcome.of(Result.NO_HOLD);
     }
 
-    private Outcome reserve(Call call) {
+    private Outcome reserve(Request request) {
         Map<String, Long> wanted = new TreeMap<>();
-        requireNonNull(call.contents().lines())
+        requireNonNull(request.contents().lines())
                 .forEach(line -> wanted.merge(line.sku(), (long) line.quantity(), Long::sum));
         for (Map.Entry<String, Long> units : wanted.entrySet()) {
             Long free = books.freeUnits(units.getKey());
@@ -85,24 +85,24 @@ final class Effects {
             }
         }
         wanted.forEach((sku, units) -> books.addFreeUnits(sku, -units));
-        keep(call, Effect.newBuilder().putAllUnits(wanted));
-        return Outcome.of(Result.RESERVED);
+        List<Effect> made = made(request, Effect.newBuilder().putAllUnits(wanted));
+        return new Outcome(Result.RESERVED, null, null, made, List.of(), false);
     }
 
-    private Outcome book(Call call) {
+    private Outcome book(Request request) {
         if (UNDELIVERABLE_POSTAL_CODE.equals(
-                requireNonNull(call.contents().shipTo()).get("postal_code"))) {
+                requireNonNull(request.contents().shipTo()).get("postal_code"))) {
             return Outcome.of(Result.UNDELIVERABLE);
         }
-        keep(call, Effect.newBuilder());
+        List<Effect> made = made(request, Effect.newBuilder());
         // The line's number makes it unique here even if a restart repeats the seed; the rest, among several
         // warehouses.
         String tracking = "LK" + HexFormat.of().withUpperCase().toHexDigits(random.nextInt()) + books.nextSeq();
-        return new Outcome(Result.BOOKED, null, tracking, null, false);
+        return new Outcome(Result.BOOKED, null, tracking, made, List.of(), false);
     }
 
-    private Outcome undo(Call call, Operation made, Result success, Instant now) {
-        String of = requireNonNull(call.contents().of());
+    private Outcome undo(Request request, Operation made, Result success, Instant now) {
+        String of = requireNonNull(request.contents().of());
         KeyRecord target = keys.get(of);
         KeyRecord.Builder left = target.toBuilder().clearEffects().setBlocked(true);
         List<Long> undone = new ArrayList<>();
@@ -118,16 +118,15 @@ final class Effects {
             return Outcome.of(Result.ALREADY_CAPTURED);
         }
         keys.put(of, left);
-        return undone.isEmpty() ? Outcome.of(Result.NOTHING) : new Outcome(success, null, null, undone, false);
+        return undone.isEmpty()
+                ? Outcome.of(Result.NOTHING)
+                : new Outcome(success, null, null, List.of(), undone, false);
     }
 
-    private void keep(Call call, Effect.Builder effect) {
-        String key = requireNonNull(call.key());
-        keys.put(
-                key,
-                keys.get(key).toBuilder()
-                        .addEffects(effect.setSeq(books.nextSeq())
-                                .setOperation(call.operation().toString())));
+    private List<Effect> made(Request request, Effect.Builder effect) {
+        return List.of(effect.setSeq(books.nextSeq())
+                .setOperation(request.operation().toString())
+                .build());
     }
 
     private static boolean isLive(Effect effect, Operation made, Instant now) {

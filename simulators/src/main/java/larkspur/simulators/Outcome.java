@@ -2,11 +2,13 @@ package larkspur.simulators;
 
 import java.time.Instant;
 import java.util.List;
+import larkspur.simulators.v1.Effect;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a call came to, whatever its caller gets to hear.
  *
+ * @param made the hold, reservation or booking that it made, if any
  * @param undone the ledger lines whose effects it took back
  * @param replayed whether it only repeats what its key had saved
  */
@@ -14,10 +16,11 @@ record Outcome(
         Result result,
         @Nullable Instant expiresAt,
         @Nullable String trackingNumber,
-        @Nullable List<Long> undone,
+        List<Effect> made,
+        List<Long> undone,
         boolean replayed) {
     static Outcome of(Result result) {
-        return new Outcome(result, null, null, null, false);
+        return new Outcome(result, null, null, List.of(), List.of(), false);
     }
 
     boolean executed() {

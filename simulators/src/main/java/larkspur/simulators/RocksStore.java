@@ -21,6 +21,8 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.HashLinkedListMemTableConfig;
+import org.rocksdb.Holder;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -41,6 +43,8 @@ final class RocksStore implements Store, AutoCloseable {
     private final RocksDB db;
     private final WriteOptions unsynced;
     private final ReadOptions uncached;
+    /** The writer's alone. */
+    private final WriteBatch rows;
 
     RocksStore(Path directory, Loop loop) throws IOException {
         this.loop = loop;
@@ -56,7 +60,8 @@ final class RocksStore implements Store, AutoCloseable {
         DBOptions options = own(new DBOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
-                .setMaxBackgroundJobs(4)
+                .setAllowConcurrentMemtableWrite(false)
+                .setMaxBackgroundJobs(8)
                 // The small tables never fill a memtable, and would pin the log. Its length is also the time that a
                 // start takes.
                 .setMaxTotalWalSize(256 * MIB)
@@ -68,33 +73,41 @@ final class RocksStore implements Store, AutoCloseable {
             throw new IOException(failure.getMessage(), failure);
         }
         families.forEach(natives::push);
+        rows = own(new WriteBatch());
         unsynced = own(new WriteOptions());
         uncached = own(new ReadOptions()).setFillCache(false);
     }
 
     private ColumnFamilyOptions options(Table table) {
-        ColumnFamilyOptions options =
-                own(new ColumnFamilyOptions()).setCompressionType(CompressionType.LZ4_COMPRESSION);
+        ColumnFamilyOptions options = own(new ColumnFamilyOptions())
+                .setMaxWriteBufferNumber(4)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION);
         return switch (table) {
             case LEDGER, STOCK_LEDGER ->
                 options.setCompressionType(CompressionType.ZSTD_COMPRESSION)
                         .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(32 * 1024));
-            // Nearly every call brings a new key. The filters answer that read without touching a memtable or a block.
-            case KEYS ->
-                options.setMemtablePrefixBloomSizeRatio(0.05)
-                        .setMemtableWholeKeyFiltering(true)
-                        .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(own(new BloomFilter(12))));
-            case ORDERS ->
-                options.setMergeOperator(own(new StringAppendOperator("")))
-                        .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(own(new BloomFilter(10))));
+            case KEYS -> forPointReads(options);
+            case ORDERS -> forPointReads(options).setMergeOperator(own(new StringAppendOperator("")));
             case STOCK, TOTALS -> options;
         };
     }
 
+    /** Random keys miss the CPU's cache at every step of a skip list, so these memtables hash, and sort only to flush. */
+    private ColumnFamilyOptions forPointReads(ColumnFamilyOptions options) {
+        return options.useCappedPrefixExtractor(256)
+                .setMemTableConfig(new HashLinkedListMemTableConfig().setBucketCount(1 << 19))
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(own(new BloomFilter(12))));
+    }
+
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
+        // Nearly every call brings a new key. The filters rule it out, and this way of asking them is the cheaper one.
+        Holder<byte[]> inMemory = new Holder<>();
+        if (!db.keyMayExist(family(table), key, inMemory)) {
+            return null;
+        }
         try {
-            return db.get(family(table), key);
+            return inMemory.getValue() != null ? inMemory.getValue() : db.get(family(table), key);
         } catch (RocksDBException failure) {
             throw broken(failure);
         }
@@ -103,12 +116,12 @@ final class RocksStore implements Store, AutoCloseable {
     @Override
     public List<Row> scan(Table table, byte[] from, int limit) {
         try (RocksIterator cursor = db.newIterator(family(table), uncached)) {
-            List<Row> rows = new ArrayList<>();
-            for (cursor.seek(from); rows.size() < limit && cursor.isValid(); cursor.next()) {
-                rows.add(new Row(cursor.key(), cursor.value()));
+            List<Row> found = new ArrayList<>();
+            for (cursor.seek(from); found.size() < limit && cursor.isValid(); cursor.next()) {
+                found.add(new Row(cursor.key(), cursor.value()));
             }
             cursor.status();
-            return rows;
+            return found;
         } catch (RocksDBException failure) {
             throw broken(failure);
         }
@@ -117,8 +130,9 @@ final class RocksStore implements Store, AutoCloseable {
     @Override
     public void write(Batch batch, Runnable done) {
         writer.execute(() -> {
-            try (WriteBatch rows = new WriteBatch()) {
-                batch.writeTo((table, key, value) -> add(rows, table, key, value));
+            try {
+                rows.clear();
+                batch.writeTo(this::add);
                 db.write(unsynced, rows);
                 loop.execute(done);
             } catch (RocksDBException | RuntimeException failure) {
@@ -137,7 +151,7 @@ final class RocksStore implements Store, AutoCloseable {
         natives.forEach(AbstractNativeReference::close);
     }
 
-    private void add(WriteBatch rows, Table table, byte[] key, byte[] value) {
+    private void add(Table table, byte[] key, byte[] value) {
         try {
             if (table == Table.ORDERS) {
                 rows.merge(family(table), key, value);

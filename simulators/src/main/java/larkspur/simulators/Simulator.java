@@ -18,7 +18,9 @@ public final class Simulator implements HttpHandler {
     private static final String STOCK = "/sim/stock/";
 
     private final Provider provider;
+    private final Desk desk;
     private final Controls controls;
+    private final Map<String, Operation> operations = new HashMap<>();
     private final Map<String, Consumer<Exchange>> routes = new HashMap<>();
 
     /** @throws IllegalArgumentException if the store is another provider's, or in an unknown format */
@@ -28,10 +30,11 @@ public final class Simulator implements HttpHandler {
         Conditions conditions = new Conditions(random);
         Keys keys = new Keys(books, conditions);
         Capacity capacity = new Capacity(loop, conditions, books.stats());
-        Desk desk = new Desk(loop, clock, random, books, conditions, keys, capacity);
+        desk = new Desk(loop, clock, random, books, conditions, keys, capacity);
         controls = new Controls(provider, clock, books, conditions, keys, capacity);
         for (Operation operation : provider.operations()) {
-            routes.put("/v1/" + operation, exchange -> call(desk, operation, exchange));
+            operations.put("/v1/" + operation, operation);
+            routes.put("/v1/" + operation, exchange -> probe(operation, exchange));
         }
         routes.put("/sim/faults", controls::faults);
         routes.put("/sim/settings", controls::settings);
@@ -43,6 +46,32 @@ public final class Simulator implements HttpHandler {
 
     @Override
     public void handle(Exchange exchange) {
+        prepare(exchange).run();
+    }
+
+    /** Does the part of handling that needs no state, on any thread. What it returns must run on the loop. */
+    Runnable prepare(Exchange exchange) {
+        Operation operation = operations.get(exchange.request().path());
+        if (operation == null || !exchange.request().method().equals("POST")) {
+            return () -> route(exchange);
+        }
+        try {
+            Request request = Request.read(operation, exchange.request());
+            return () -> desk.receive(request, exchange);
+        } catch (BadInput bad) {
+            return () -> desk.turnAway(bad, exchange);
+        }
+    }
+
+    private void probe(Operation operation, Exchange exchange) {
+        if (isGet(exchange)) {
+            desk.probe(operation, exchange);
+        } else {
+            exchange.respond(Answers.wrongMethod("GET, POST"));
+        }
+    }
+
+    private void route(Exchange exchange) {
         String path = exchange.request().path();
         Consumer<Exchange> route = routes.get(path);
         try {
@@ -59,7 +88,7 @@ public final class Simulator implements HttpHandler {
                                         ", ", routes.keySet().stream().sorted().toList()) + " and " + STOCK + "{sku}"));
             }
         } catch (BadInput bad) {
-            exchange.respond(Answers.invalid(String.valueOf(bad.getMessage())));
+            exchange.respond(Answers.invalid(bad));
         }
     }
 
@@ -71,15 +100,5 @@ public final class Simulator implements HttpHandler {
     static boolean isGet(Exchange exchange) {
         String method = exchange.request().method();
         return method.equals("GET") || method.equals("HEAD");
-    }
-
-    private static void call(Desk desk, Operation operation, Exchange exchange) {
-        if (exchange.request().method().equals("POST")) {
-            desk.receive(operation, exchange);
-        } else if (isGet(exchange)) {
-            desk.probe(operation, exchange);
-        } else {
-            exchange.respond(Answers.wrongMethod("GET, POST"));
-        }
     }
 }

@@ -18,12 +18,14 @@ public final class SimulatorServer implements AutoCloseable {
     /** Answers that fall due within this time share a packet, which saves the pipeline more than it saves us. */
     private static final Duration FLUSH_GAP = Duration.ofMillis(2);
 
-    private final NettyLoop loop;
+    private final NettyLoop sockets;
+    private final NettyLoop logic;
     private final RocksStore store;
     private final HttpServer http;
 
-    private SimulatorServer(NettyLoop loop, RocksStore store, HttpServer http) {
-        this.loop = loop;
+    private SimulatorServer(NettyLoop sockets, NettyLoop logic, RocksStore store, HttpServer http) {
+        this.sockets = sockets;
+        this.logic = logic;
         this.store = store;
         this.http = http;
     }
@@ -31,14 +33,18 @@ public final class SimulatorServer implements AutoCloseable {
     /** Returns once it serves. Port 0 takes a free one. */
     public static SimulatorServer start(
             Provider provider, Path dataDir, InetSocketAddress address, RandomGenerator random) throws IOException {
-        NettyLoop loop = new NettyLoop(provider.toString(), FLUSH_GAP);
+        NettyLoop sockets = new NettyLoop("http", FLUSH_GAP);
+        NettyLoop logic = new NettyLoop(provider.toString());
         RocksStore store = null;
         try {
-            store = new RocksStore(dataDir, loop);
-            Simulator simulator = new Simulator(provider, store, loop, InstantSource.system(), random);
-            return new SimulatorServer(loop, store, HttpServer.start(loop, address, MOST_BODY_BYTES, simulator));
+            store = new RocksStore(dataDir, logic);
+            Simulator simulator = new Simulator(provider, store, logic, InstantSource.system(), random);
+            HttpServer http =
+                    HttpServer.start(sockets, address, MOST_BODY_BYTES, new Handoff(sockets, logic, simulator));
+            return new SimulatorServer(sockets, logic, store, http);
         } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
-            loop.close();
+            sockets.close();
+            logic.close();
             if (store != null) {
                 store.close();
             }
@@ -54,7 +60,8 @@ public final class SimulatorServer implements AutoCloseable {
     @Override
     public void close() {
         http.close();
-        loop.close();
+        sockets.close();
+        logic.close();
         store.close();
     }
 }

@@ -3,7 +3,7 @@ package larkspur.simulators;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The sorted tables that outlast a simulator's process. All calls, both ways, are on the loop. */
+/** The sorted tables that outlast a simulator's process. Calls, both ways, are on the loop. */
 public interface Store {
     /** The names are part of the stored format. */
     enum Table {
@@ -35,7 +35,7 @@ public interface Store {
 
     byte @Nullable [] get(Table table, byte[] key);
 
-    /** The first rows from this key on, in the order of unsigned bytes. */
+    /** The first rows from this key on, in the order of unsigned bytes. Not for keys or orders. Any thread may call it. */
     List<Row> scan(Table table, byte[] from, int limit);
 
     /**
