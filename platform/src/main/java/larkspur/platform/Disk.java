@@ -1,0 +1,38 @@
+package larkspur.platform;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * A node's data folder. Paths are relative to it and use slashes. Names are durable once a call returns, and contents once
+ * they are synced. Any thread may call, and any call may throw {@link StorageFailure}.
+ */
+public interface Disk {
+    /** The sorted names in a folder. A missing folder has none. */
+    List<String> list(String folder);
+
+    /** Opens a file, and makes it and its folders if they are missing. */
+    File open(String path);
+
+    /** Moves a file or folder in one step, to a name that is free. */
+    void rename(String from, String to);
+
+    /** Deletes a file, or a folder and all it holds, if it is there. A crash may leave part of a folder. */
+    void delete(String path);
+
+    /** An open file. */
+    interface File extends AutoCloseable {
+        long size();
+
+        /** Reads exactly this many bytes. */
+        byte[] read(long offset, int length);
+
+        /** Writes all that remains of the buffer. Until the next sync, a loss of power may keep any part of it. */
+        void write(long offset, ByteBuffer bytes);
+
+        void sync();
+
+        @Override
+        void close();
+    }
+}

@@ -1,0 +1,38 @@
+package larkspur.storage;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One store's rows as of its last checkpoint. The loop reads while one other thread writes. */
+public interface Database extends AutoCloseable {
+    /** Files whose names end like this never change, and their names are never used again. */
+    String IMMUTABLE_SUFFIX = ".sst";
+
+    @Nullable
+    ByteString get(Key key);
+
+    /** A cursor that ends before this key. */
+    Cursor cursor(Key to);
+
+    /** The last entry that has been written. */
+    Position checkpoint();
+
+    /** Applies the effects in order and moves the checkpoint. All of it is durable on return, and a crash keeps all or none. */
+    void write(List<Effect> effects, Position checkpoint);
+
+    /** Makes a folder of files that open as this database is now, whatever is written later. */
+    void export(String folder);
+
+    @Override
+    void close();
+
+    /** Opens databases in folders of the node's disk. Both methods report damage to the callback before they throw. */
+    interface Engine {
+        /** A missing folder gives an empty database. The callback also hears of damage that is found later. */
+        Database open(String folder, Runnable onDamage);
+
+        /** Reads all of an exported database, and throws {@link Corruption} if a checksum fails. */
+        void verify(String folder, Runnable onDamage);
+    }
+}

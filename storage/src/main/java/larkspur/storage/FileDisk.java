@@ -1,0 +1,179 @@
+package larkspur.storage;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
+
+/** A real folder, locked so that no second process writes to it. */
+public final class FileDisk implements Disk, AutoCloseable {
+    /** The JDK keeps a native buffer for each thread, as large as the largest read that it has made. */
+    private static final int LARGEST_READ_BYTES = 1 << 20;
+
+    private final Path root;
+    private final OpenFile lock;
+
+    public FileDisk(Path folder) {
+        root = folder.toAbsolutePath();
+        lock = openFile(root.resolve("storage.lock"));
+        if (attempt("lock", root, () -> lock.channel.tryLock() == null)) {
+            lock.close();
+            throw new StorageFailure("Another process is using the data folder " + root);
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        return children(root.resolve(folder)).stream()
+                .map(child -> child.getFileName().toString())
+                .toList();
+    }
+
+    @Override
+    public File open(String path) {
+        return openFile(root.resolve(path));
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        Path source = root.resolve(from);
+        Path target = root.resolve(to);
+        attempt("rename", source, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+        syncName(target);
+    }
+
+    @Override
+    public void delete(String path) {
+        Path target = root.resolve(path);
+        if (deleteTree(target)) {
+            syncName(target);
+        }
+    }
+
+    @Override
+    public void close() {
+        lock.close();
+    }
+
+    /** Where a path really is, for a library that does its own I/O. Its parent exists on return. */
+    Path locate(String path) {
+        Path located = root.resolve(path);
+        makeParent(located);
+        return located;
+    }
+
+    private static OpenFile openFile(Path path) {
+        makeParent(path);
+        boolean existed = Files.exists(path);
+        FileChannel channel = attempt("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
+        if (!existed) {
+            syncName(path);
+        }
+        return new OpenFile(path, channel);
+    }
+
+    private static void makeParent(Path path) {
+        Path parent = path.getParent();
+        if (parent != null && !Files.isDirectory(parent)) {
+            makeParent(parent);
+            attempt("create", parent, () -> Files.createDirectories(parent));
+            syncName(parent);
+        }
+    }
+
+    private static void syncName(Path path) {
+        attempt("sync the folder of", path, () -> {
+            try (FileChannel folder = FileChannel.open(path.getParent(), READ)) {
+                folder.force(true);
+                return path;
+            }
+        });
+    }
+
+    private static boolean deleteTree(Path path) {
+        children(path).forEach(FileDisk::deleteTree);
+        return attempt("delete", path, () -> Files.deleteIfExists(path));
+    }
+
+    private static List<Path> children(Path folder) {
+        if (!Files.isDirectory(folder)) {
+            return List.of();
+        }
+        return attempt("list", folder, () -> {
+            try (Stream<Path> children = Files.list(folder)) {
+                return children.sorted().toList();
+            }
+        });
+    }
+
+    private static <T> T attempt(String verb, Path path, Call<T> call) {
+        try {
+            return call.run();
+        } catch (IOException e) {
+            throw new StorageFailure("Could not " + verb + " " + path, e);
+        }
+    }
+
+    private interface Call<T> {
+        T run() throws IOException;
+    }
+
+    private record OpenFile(Path path, FileChannel channel) implements File {
+        @Override
+        public long size() {
+            return attempt("measure", path, channel::size);
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return attempt("read", path, () -> {
+                byte[] bytes = new byte[length];
+                for (int done = 0; done < length; ) {
+                    ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(length - done, LARGEST_READ_BYTES));
+                    if (channel.read(part, offset + done) < 0) {
+                        throw new EOFException();
+                    }
+                    done = part.position();
+                }
+                return bytes;
+            });
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer bytes) {
+            attempt("write", path, () -> {
+                for (long at = offset; bytes.hasRemaining(); ) {
+                    at += channel.write(bytes, at);
+                }
+                return this;
+            });
+        }
+
+        @Override
+        public void sync() {
+            attempt("sync", path, () -> {
+                channel.force(false);
+                return this;
+            });
+        }
+
+        @Override
+        public void close() {
+            attempt("close", path, () -> {
+                channel.close();
+                return this;
+            });
+        }
+    }
+}

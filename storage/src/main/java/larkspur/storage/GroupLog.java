@@ -1,0 +1,274 @@
+package larkspur.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.platform.StorageFailure;
+import org.jspecify.annotations.Nullable;
+
+/** One group's part of the shared log: its term, its vote, and the entries after its base. Changes are durable at the next sync. */
+public final class GroupLog {
+    public static final int NO_VOTE = -1;
+
+    /** Bounds the heap that handles take when entries are small. */
+    private static final int MOST_KEPT_ENTRIES = 100_000;
+
+    private static final int LONGEST_NAME_BYTES = 255;
+    private static final int LARGEST_FIELDS_BYTES = 29;
+    private static final byte VOTE = 1;
+    private static final byte ENTRY = 2;
+    private static final byte RESET = 3;
+    private static final byte HEAD = 4;
+
+    /** Where an entry is on disk, and its bytes for as long as they are likely to be wanted. */
+    private static final class Handle {
+        final int term;
+        final Segment segment;
+        final int offset;
+        final int length;
+        final int checksum;
+
+        @Nullable
+        ByteString bytes;
+
+        @SuppressWarnings("ByteBufferBackingArray") // Frames span a whole array.
+        Handle(int term, Segment segment, int frameOffset, ByteBuffer frame, int length) {
+            this.term = term;
+            this.segment = segment;
+            this.offset = frameOffset + frame.position() - length;
+            this.length = length;
+            this.checksum = Checksum.of(frame.array(), frame.position() - length, length);
+        }
+    }
+
+    private final SharedLog shared;
+    private final byte[] name;
+    private final List<Handle> entries = new ArrayList<>();
+    private Position base = Position.START;
+    private int term;
+    private int votedFor = NO_VOTE;
+    private long knownCommitted;
+    private long syncedIndex;
+    private long releasedIndex;
+    private long checkpointIndex;
+    private boolean unsynced;
+
+    GroupLog(SharedLog shared, String name) {
+        this.shared = shared;
+        this.name = name.getBytes(UTF_8);
+        if (this.name.length > LONGEST_NAME_BYTES) {
+            throw new IllegalArgumentException("The store name " + name + " is too long");
+        }
+    }
+
+    public int term() {
+        return term;
+    }
+
+    public int votedFor() {
+        return votedFor;
+    }
+
+    /** The entry before the first that can be read. */
+    public Position base() {
+        return base;
+    }
+
+    public long lastIndex() {
+        return base.index() + entries.size();
+    }
+
+    public Position last() {
+        return positionOf(lastIndex());
+    }
+
+    public Position positionOf(long index) {
+        return index == base.index() ? base : new Position(handle(index).term, index);
+    }
+
+    /** Whether the entry is here, or is the base. */
+    public boolean holds(Position entry) {
+        return entry.index() >= base.index()
+                && entry.index() <= lastIndex()
+                && positionOf(entry.index()).equals(entry);
+    }
+
+    public long syncedIndex() {
+        return syncedIndex;
+    }
+
+    /** What was known to be committed when the last entry was appended. */
+    public long knownCommitted() {
+        return knownCommitted;
+    }
+
+    public void vote(int newTerm, int node) {
+        record(VOTE, 0).putInt(newTerm).putInt(node);
+        term = newTerm;
+        votedFor = node;
+    }
+
+    /** Appends an entry, in place of any at or after its index. */
+    public void append(Position entry, ByteString bytes, long commitIndex) {
+        ByteBuffer frame = put(record(ENTRY, bytes.size()), entry)
+                .putInt(positionOf(entry.index() - 1).term())
+                .putLong(commitIndex)
+                .putInt(bytes.size());
+        bytes.copyTo(frame);
+        Segment segment = shared.current();
+        Handle handle = new Handle(entry.term(), segment, segment.end(), frame, bytes.size());
+        handle.bytes = bytes;
+        add(entry.index(), handle, commitIndex);
+    }
+
+    /** Drops every entry, and goes on after a snapshot. */
+    public void reset(Position snapshot) {
+        put(record(RESET, 0), snapshot);
+        startAfter(snapshot);
+        knownCommitted = snapshot.index();
+    }
+
+    public ByteString read(long index) {
+        Handle handle = handle(index);
+        if (handle.bytes != null) {
+            return handle.bytes;
+        }
+        byte[] bytes = handle.segment.read(handle.offset, handle.length);
+        if (Checksum.of(bytes) != handle.checksum) {
+            throw handle.segment.damagedAt(handle.offset);
+        }
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** Lets go of the bytes of the synced entries up to this one. They can still be read, from the file. */
+    public void release(long index) {
+        long last = Math.min(index, syncedIndex);
+        for (releasedIndex = Math.max(releasedIndex, base.index()); releasedIndex < last; releasedIndex++) {
+            handle(releasedIndex + 1).bytes = null;
+        }
+    }
+
+    /** Allows the entries up to a durable checkpoint to go. They stay while there is room, for peers that are behind. */
+    public void checkpointed(long index) {
+        checkpointIndex = index;
+        trim(Math.min(index, lastIndex() - MOST_KEPT_ENTRIES));
+    }
+
+    /** How many full segments only a new checkpoint of this group can free. */
+    public long pinnedSegments() {
+        return Math.max(0, shared.current().number() - oldestSegmentNeeded());
+    }
+
+    byte[] name() {
+        return name;
+    }
+
+    /** Returns whether this is news. */
+    boolean markUnsynced() {
+        boolean was = unsynced;
+        unsynced = true;
+        return !was;
+    }
+
+    void synced() {
+        unsynced = false;
+        syncedIndex = lastIndex();
+    }
+
+    long oldestSegmentNeeded() {
+        long first = Math.max(checkpointIndex, base.index()) + 1;
+        return first > lastIndex() ? Long.MAX_VALUE : handle(first).segment.number();
+    }
+
+    void forget(Segment oldest) {
+        long index = base.index();
+        while (index < lastIndex() && handle(index + 1).segment.number() <= oldest.number()) {
+            index++;
+        }
+        trim(index);
+    }
+
+    void restate() {
+        vote(term, votedFor);
+        put(record(HEAD, 0), last());
+    }
+
+    /** Reads one record. The buffer's positions are offsets in the segment. */
+    void recover(ByteBuffer record, Segment segment, boolean isOldestSegment) {
+        byte kind = record.get();
+        if (kind == VOTE) {
+            term = record.getInt();
+            votedFor = record.getInt();
+            return;
+        }
+        Position position = new Position(record.getInt(), record.getLong());
+        switch (kind) {
+            case ENTRY -> recoverEntry(position, record, segment);
+            case RESET -> {
+                startAfter(position);
+                knownCommitted = position.index();
+            }
+            case HEAD -> {
+                if (isOldestSegment) {
+                    startAfter(position);
+                }
+            }
+            default -> throw new StorageFailure("The log holds a record of the unknown kind " + kind);
+        }
+    }
+
+    private void recoverEntry(Position entry, ByteBuffer record, Segment segment) {
+        Position previous = new Position(record.getInt(), entry.index() - 1);
+        long commitIndex = record.getLong();
+        int length = record.getInt();
+        if (previous.index() < base.index()) {
+            // It replaced entries in a segment that has since been recycled.
+            startAfter(previous);
+        } else if (!holds(previous)) {
+            throw segment.damagedAt(record.position());
+        }
+        record.position(record.position() + length);
+        add(entry.index(), new Handle(entry.term(), segment, 0, record, length), commitIndex);
+    }
+
+    private ByteBuffer record(byte kind, int payloadBytes) {
+        return shared.record(this, LARGEST_FIELDS_BYTES + payloadBytes).put(kind);
+    }
+
+    private static ByteBuffer put(ByteBuffer frame, Position position) {
+        return frame.putInt(position.term()).putLong(position.index());
+    }
+
+    private void add(long index, Handle handle, long commitIndex) {
+        while (lastIndex() >= index) {
+            entries.removeLast();
+        }
+        entries.add(handle);
+        syncedIndex = Math.min(syncedIndex, index - 1);
+        releasedIndex = Math.min(releasedIndex, index - 1);
+        knownCommitted = Math.max(knownCommitted, commitIndex);
+    }
+
+    private void startAfter(Position position) {
+        entries.clear();
+        base = position;
+        syncedIndex = position.index();
+        releasedIndex = position.index();
+    }
+
+    private void trim(long index) {
+        if (index > base.index()) {
+            Position newBase = positionOf(index);
+            entries.subList(0, (int) (index - base.index())).clear();
+            base = newBase;
+        }
+    }
+
+    private Handle handle(long index) {
+        return entries.get(Math.toIntExact(index - base.index() - 1));
+    }
+}

@@ -1,0 +1,114 @@
+package larkspur.storage;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import larkspur.platform.Disk;
+
+/**
+ * One file of the shared log: a run of frames, each starting on a sector. A frame's header holds a checksum, its length, and
+ * the segment's number, which tells it from what a recycled file held before.
+ */
+final class Segment {
+    static final String FOLDER = "log";
+    static final String SUFFIX = ".log";
+    static final int HEADER_BYTES = 16;
+    static final int SECTOR_BYTES = 512;
+
+    private static final int LENGTH_AT = 4;
+    private static final int NUMBER_AT = 8;
+    private static final int ZEROING_BYTES = 1 << 20;
+
+    private final long number;
+    private final Disk.File file;
+    private int end;
+
+    Segment(Disk disk, long number) {
+        this.number = number;
+        this.file = disk.open(path(number));
+    }
+
+    static String path(long number) {
+        return FOLDER + "/" + String.valueOf(number + 1_000_000_000_000L).substring(1) + SUFFIX;
+    }
+
+    /** Writes the whole file once, so that later syncs have no block to allocate and no size to record. */
+    static Segment allocate(Disk disk, long number, int sizeBytes) {
+        Segment segment = new Segment(disk, number);
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, ZEROING_BYTES));
+        for (int offset = 0; offset < sizeBytes; offset += zeros.capacity()) {
+            segment.file.write(offset, zeros.clear());
+            // In small pieces, so that the loop's own sync never queues behind much.
+            segment.file.sync();
+        }
+        return segment;
+    }
+
+    long number() {
+        return number;
+    }
+
+    /** Where the next frame goes. */
+    int end() {
+        return end;
+    }
+
+    /** Writes and syncs the buffer up to its position. It must start with room for the header, and have a sector to spare. */
+    void append(ByteBuffer frame) {
+        int length = frame.position();
+        frame.putInt(LENGTH_AT, length).putLong(NUMBER_AT, number);
+        frame.putInt(0, checksum(frame, 0, length));
+        frame.put(new byte[padded(length) - length]);
+        file.write(end, frame.flip());
+        file.sync();
+        end = Math.addExact(end, padded(length));
+    }
+
+    byte[] read(int offset, int length) {
+        return file.read(offset, length);
+    }
+
+    /**
+     * Visits each frame's body, as a buffer whose positions are offsets in the file. A frame is synced before the next is
+     * written, so only the last can be torn: a bad frame with a good one after it is damage.
+     */
+    void recover(Consumer<ByteBuffer> visitor) {
+        ByteBuffer bytes = ByteBuffer.wrap(file.read(0, Math.toIntExact(file.size())));
+        for (int length; (length = frameLength(bytes, end)) > 0; end += padded(length)) {
+            visitor.accept(bytes.duplicate().position(end + HEADER_BYTES).limit(end + length));
+        }
+        for (int offset = end; offset < bytes.limit(); offset += SECTOR_BYTES) {
+            if (frameLength(bytes, offset) > 0) {
+                throw damagedAt(end);
+            }
+        }
+        // After a crash that left the power on, the last frame may have been read from the kernel's cache.
+        file.sync();
+    }
+
+    Corruption damagedAt(int offset) {
+        return new Corruption("The log is damaged at byte " + offset + " of " + path(number));
+    }
+
+    void close() {
+        file.close();
+    }
+
+    /** Zero if no whole frame of this segment starts here. */
+    private int frameLength(ByteBuffer bytes, int offset) {
+        if (bytes.limit() - offset < HEADER_BYTES || bytes.getLong(offset + NUMBER_AT) != number) {
+            return 0;
+        }
+        int length = bytes.getInt(offset + LENGTH_AT);
+        boolean fits = length > HEADER_BYTES && length <= bytes.limit() - offset;
+        return fits && bytes.getInt(offset) == checksum(bytes, offset, length) ? length : 0;
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // Both callers' buffers span a whole array.
+    private static int checksum(ByteBuffer bytes, int offset, int length) {
+        return Checksum.of(bytes.array(), offset + LENGTH_AT, length - LENGTH_AT);
+    }
+
+    private static int padded(int length) {
+        return Math.ceilDiv(length, SECTOR_BYTES) * SECTOR_BYTES;
+    }
+}

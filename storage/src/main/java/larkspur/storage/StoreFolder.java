@@ -1,0 +1,106 @@
+package larkspur.storage;
+
+import larkspur.platform.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica's folders, and the moves between them, each of which a crash may interrupt. All methods block. */
+public final class StoreFolder {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+    private static final String ROWS = "rows";
+    private static final String COMPLETE = "complete";
+    private static final String DAMAGED = "damaged";
+    private static final String INCOMING = "incoming";
+    private static final String OUTGOING = "outgoing";
+
+    private final Disk disk;
+    private final Database.Engine engine;
+    private final String root;
+
+    public StoreFolder(Disk disk, Database.Engine engine, String store) {
+        this.disk = disk;
+        this.engine = engine;
+        this.root = "stores/" + store;
+    }
+
+    /** Where a snapshot is gathered. */
+    public String incoming() {
+        return path(INCOMING);
+    }
+
+    /** Where a snapshot waits for one peer to fetch it. */
+    public String outgoing(int node) {
+        return path(OUTGOING) + "/" + node;
+    }
+
+    /**
+     * Opens the rows at a start.
+     *
+     * @param hasPeers whether there is another copy. If so, damaged rows are thrown away
+     */
+    public Rows recover(boolean hasPeers) {
+        disk.delete(path(INCOMING));
+        disk.delete(path(OUTGOING));
+        if (has(COMPLETE)) {
+            replaceRows();
+        }
+        try {
+            if (has(DAMAGED)) {
+                throw new Corruption("A checksum failed in " + path(ROWS) + " before this start");
+            }
+            return open();
+        } catch (Corruption damage) {
+            if (!hasPeers) {
+                throw damage;
+            }
+            LOG.error("{}. This replica will be rebuilt from its peers", damage.getMessage());
+            discardRows();
+            return open();
+        }
+    }
+
+    /** Replaces the rows, which must be closed, with the incoming snapshot, whose files must be synced. */
+    public Rows install() {
+        // From here on a restart finishes the job.
+        disk.rename(path(INCOMING), path(COMPLETE));
+        replaceRows();
+        return open();
+    }
+
+    /** Checks an outgoing snapshot, so that damage does not spread to a healthy node. */
+    public void verify(int node) {
+        engine.verify(outgoing(node), this::markDamaged);
+    }
+
+    private void replaceRows() {
+        discardRows();
+        disk.rename(path(COMPLETE), path(ROWS));
+    }
+
+    private void discardRows() {
+        disk.delete(path(ROWS));
+        disk.delete(path(DAMAGED));
+    }
+
+    private Rows open() {
+        Database database = engine.open(path(ROWS), this::markDamaged);
+        try {
+            return new Rows(database);
+        } catch (Corruption damage) {
+            database.close();
+            throw damage;
+        }
+    }
+
+    private void markDamaged() {
+        disk.open(path(DAMAGED)).close();
+    }
+
+    private boolean has(String name) {
+        return disk.list(root).contains(name);
+    }
+
+    private String path(String name) {
+        return root + "/" + name;
+    }
+}
