@@ -15,12 +15,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>io.microraft</groupId>
       <artifactId>microraft</artifactId>
     </dependency>

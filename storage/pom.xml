@@ -15,12 +15,6 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>larkspur</groupId>
-      <artifactId>testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
     </dependency>

@@ -11,8 +11,13 @@
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>platform</artifactId>
+      <artifactId>replication</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

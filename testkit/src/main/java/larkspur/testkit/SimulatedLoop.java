@@ -40,7 +40,12 @@ final class SimulatedLoop implements Loop {
 
     private void runOne() {
         if (!paused && !due.isEmpty()) {
-            due.remove().run();
+            try {
+                due.remove().run();
+            } catch (SimulatedDisk.PowerCut _) {
+                // The process died in the middle of its task.
+                kill();
+            }
         }
     }
 

@@ -1,0 +1,60 @@
+package larkspur.replication;
+
+import larkspur.storage.GroupLog;
+import larkspur.storage.Rows;
+
+/** Decides when one replica's rows are checkpointed. */
+final class Checkpointer {
+    /** Long enough for the orders that were in flight at the freeze to finish and delete their rows. */
+    private static final int RIPENING_PULSES = 5 * Pulse.PER_SECOND / 2;
+
+    private static final int MOST_ENTRIES = 50_000;
+
+    private final Host host;
+    private final Rows rows;
+    private final GroupLog log;
+    private long cleanAt;
+    private long frozenAt;
+
+    Checkpointer(Host host, Rows rows, GroupLog log) {
+        this.host = host;
+        this.rows = rows;
+        this.log = log;
+        this.cleanAt = host.pulse.now();
+        log.checkpointed(rows.checkpoint().index());
+    }
+
+    /** One or more if a checkpoint is due: by memory, by entries, by the log that it would free, or by age. */
+    double urgency() {
+        long entries = rows.applied().index() - rows.checkpoint().index();
+        if (rows.stage() != Rows.Stage.IDLE || entries == 0) {
+            return 0;
+        }
+        double memory = (double) rows.recentBytes() / host.recentRowsBytes();
+        double segments = log.pinnedSegments() / (host.limits.keptSegments() / 4.0);
+        double age = (double) (host.pulse.now() - cleanAt)
+                / host.limits.checkpointAge().dividedBy(Pulse.PERIOD);
+        return Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
+    }
+
+    void begin() {
+        rows.freeze();
+        frozenAt = host.pulse.now();
+        cleanAt = frozenAt;
+    }
+
+    /** The disk is not keeping up. Entries then wait in the log, and a leader's writes back up to its callers. */
+    boolean isFull() {
+        return rows.recentBytes() > 2 * host.recentRowsBytes();
+    }
+
+    void onPulse() {
+        if (rows.applied().equals(rows.checkpoint())) {
+            cleanAt = host.pulse.now();
+        }
+        boolean ripe = host.pulse.now() - frozenAt >= RIPENING_PULSES || rows.recentBytes() > host.recentRowsBytes();
+        if (rows.stage() == Rows.Stage.FROZEN && ripe) {
+            rows.write(host.rowsWorker, () -> log.checkpointed(rows.checkpoint().index()));
+        }
+    }
+}

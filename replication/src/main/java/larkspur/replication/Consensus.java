@@ -1,0 +1,273 @@
+package larkspur.replication;
+
+import com.google.protobuf.ByteString;
+import io.microraft.QueryPolicy;
+import io.microraft.RaftConfig;
+import io.microraft.RaftEndpoint;
+import io.microraft.RaftNode;
+import io.microraft.RaftNodeStatus;
+import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.RaftState;
+import io.microraft.model.message.AppendEntriesRequest;
+import io.microraft.model.message.InstallSnapshotRequest;
+import io.microraft.model.message.RaftMessage;
+import io.microraft.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Future;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import larkspur.replication.Stores.Leadership;
+import larkspur.replication.v1.Raft;
+import larkspur.storage.GroupLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One MicroRaft node, behind plain calls that are over when they return. MicroRaft decides elections, what a follower accepts
+ * and what is committed. This class reaches past its public interface only to move a follower's indexes back, to send
+ * sooner and to step down, none of which Raft's safety depends on.
+ */
+final class Consensus {
+    static final int MOST_IN_FLIGHT = 256;
+
+    /**
+     * MicroRaft keeps a tenth of this many entries behind its snapshot. With more than one, a snapshot soon after a restore
+     * would claim entries from before the restore, which it does not have.
+     */
+    private static final int ENTRIES_PER_EMPTY_SNAPSHOT = 16;
+
+    private static final RaftConfig CONFIG = RaftExecutor.timeouts()
+            .setCommitCountToTakeSnapshot(ENTRIES_PER_EMPTY_SNAPSHOT)
+            .setMaxPendingLogEntryCount(2 * (MOST_IN_FLIGHT + Appender.MOST_ENTRIES))
+            .setAppendEntriesRequestBatchSize(1)
+            .setTransferSnapshotsFromFollowersEnabled(false)
+            .build();
+
+    private record Outgoing(RaftEndpoint to, RaftMessage message) {}
+
+    private final String store;
+    private final GroupLog log;
+    private final Pulse pulse;
+    private final BiConsumer<Integer, Raft.Builder> send;
+    private final RaftExecutor executor;
+    private final Appender appender;
+    private final List<Outgoing> outgoing = new ArrayList<>();
+    private final RaftNodeImpl raft;
+    private final RaftState state;
+
+    /** @param committed an index in the log that is known to be committed */
+    Consensus(
+            Group group,
+            GroupLog log,
+            long committed,
+            Pulse pulse,
+            RandomGenerator random,
+            BiConsumer<Integer, Raft.Builder> send) {
+        this.store = group.name();
+        this.log = log;
+        this.pulse = pulse;
+        this.send = send;
+        this.executor = new RaftExecutor(pulse, random);
+        this.appender = new Appender(log);
+        RaftPersistence persistence = new RaftPersistence(log, this::commitIndex);
+        this.raft = (RaftNodeImpl) RaftNode.newBuilder()
+                .setGroupId(store)
+                .setConfig(CONFIG)
+                .setRestoredState(persistence.restore(group.self(), group.nodes(), committed))
+                .setStore(persistence)
+                .setStateMachine(persistence)
+                .setExecutor(executor)
+                .setClock(executor.clock())
+                .setRandom(Random.from(random))
+                .setTransport(new Collector())
+                .build();
+        this.state = raft.state();
+    }
+
+    void start() {
+        Future<?> _ = raft.start();
+        run(false);
+    }
+
+    boolean leads() {
+        return state.leaderState() != null;
+    }
+
+    int term() {
+        return state.term();
+    }
+
+    long commitIndex() {
+        return state.commitIndex();
+    }
+
+    @Nullable
+    Leadership leadership() {
+        RaftEndpoint leader = state.leader();
+        return leader == null ? null : new Leadership(Member.nodeOf(leader), term());
+    }
+
+    long matchIndex(int follower) {
+        return follower(follower).matchIndex();
+    }
+
+    void onPulse() {
+        executor.queueDueTimers();
+        run(pulse.isHeartbeat());
+    }
+
+    void receive(int from, Raft message) {
+        RaftMessages.Reader reader = new RaftMessages.Reader(store, new Member(from), message.getTerm());
+        boolean fromFollower = leads() && message.getTerm() == term();
+        switch (message.getBodyCase()) {
+            case APPEND -> handle(reader.append(message.getAppend()));
+            case APPENDED -> {
+                handle(reader.appended(message.getAppended()));
+                if (fromFollower) {
+                    sendWhatIsMissing(from);
+                }
+            }
+            case REJECTED -> {
+                handle(reader.rejected(message.getRejected()));
+                if (fromFollower) {
+                    goBack(from, message.getRejected());
+                }
+            }
+            case VOTE_REQUEST -> handle(reader.voteRequest(message.getVoteRequest()));
+            case VOTE -> {
+                // MicroRaft learns no term from a refused pre-vote, so the best log could stay behind for ever.
+                if (message.getVote().getPreVote() && message.getTerm() > term() + 1) {
+                    raft.toFollower(message.getTerm());
+                }
+                handle(reader.vote(message.getVote()));
+            }
+            case TAKE_OVER -> handle(reader.takeOver(message.getTakeOver()));
+            case BODY_NOT_SET -> {}
+        }
+        run(false);
+    }
+
+    private void handle(RaftMessage message) {
+        raft.handle(message);
+        executor.drain();
+    }
+
+    /** MicroRaft would leave an entry that was sealed during a read's round trip until the next heartbeat. */
+    private void sendWhatIsMissing(int node) {
+        appender.heardFrom(node);
+        if (follower(node).nextIndex() <= log.lastIndex()) {
+            raft.sendAppendEntriesRequest(new Member(node));
+        }
+    }
+
+    /** Goes back to where the logs surely agree, in one step, and below the match index if the follower has lost entries. */
+    private void goBack(int node, Raft.Rejected rejected) {
+        FollowerState follower = follower(node);
+        follower.matchIndex(Math.min(follower.matchIndex(), rejected.getCommitIndex()));
+        follower.nextIndex(rejected.getCommitIndex() + 1);
+        // A follower that lacks even the oldest entry is fetching a snapshot, and needs only heartbeats.
+        if (rejected.getPreviousIndex() > log.base().index()) {
+            sendWhatIsMissing(node);
+        }
+    }
+
+    /** Stops counting what a follower has acknowledged, since it may have come back without it. */
+    void forgetAcknowledgements(int node) {
+        if (leads()) {
+            follower(node).matchIndex(0);
+        }
+    }
+
+    /** Sends to a follower now, whatever is thought to be on its way. */
+    void greet(int node) {
+        if (leads()) {
+            follower(node).resetRequestBackoff();
+            raft.sendAppendEntriesRequest(new Member(node));
+            run(true);
+        }
+    }
+
+    /** Appends an entry to this leader's log and returns its index. A refusal halts, since later entries build on it. */
+    long append(ByteString effects) {
+        long index = log.lastIndex() + 1;
+        Future<?> result = raft.replicate(effects);
+        run(false);
+        if (log.lastIndex() != index) {
+            throw new IllegalStateException("MicroRaft refused an entry of " + store, result.exceptionNow());
+        }
+        return index;
+    }
+
+    /** Succeeds once a majority has acknowledged this leader, after this call. */
+    Future<?> confirm() {
+        Future<?> result = raft.query(ByteString.EMPTY, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty());
+        run(false);
+        return result;
+    }
+
+    /** Has a follower that holds the whole log stand at once. */
+    void askToTakeOver(int node) {
+        Raft.TakeOver.Builder takeOver = Raft.TakeOver.newBuilder().setLast(Positions.write(log.last()));
+        send.accept(node, Raft.newBuilder().setTerm(term()).setTakeOver(takeOver));
+    }
+
+    void stepDown() {
+        raft.toFollower(term());
+        run(false);
+    }
+
+    private void run(boolean heartbeat) {
+        executor.drain();
+        LeaderState leader = state.leaderState();
+        if (leader != null && leader.flushedLogIndex() < log.lastIndex()) {
+            // MicroRaft counts its own copy only after it has sent the entry itself, and here the appender may have.
+            raft.submitLeaderFlushTask(leader);
+            executor.drain();
+        }
+        // MicroRaft swallows exceptions, so look for their traces.
+        if (raft.getStatus() != RaftNodeStatus.ACTIVE
+                || state.log().lastLogOrSnapshotIndex() != log.lastIndex()
+                || state.term() != log.term()) {
+            throw new IllegalStateException("MicroRaft has failed in " + store + ". See the errors logged before this");
+        }
+        for (Outgoing next : outgoing) {
+            int to = Member.nodeOf(next.to);
+            switch (next.message) {
+                case AppendEntriesRequest m ->
+                    sendAppend(to, m.getQuerySequenceNumber(), m.getFlowControlSequenceNumber(), heartbeat);
+                case InstallSnapshotRequest m ->
+                    sendAppend(to, m.getQuerySequenceNumber(), m.getFlowControlSequenceNumber(), heartbeat);
+                default -> send.accept(to, RaftMessages.write(next.message, commitIndex()));
+            }
+        }
+        outgoing.clear();
+    }
+
+    /** An append without a flow number only brings news of a commit, which can wait for the next entry or heartbeat. */
+    private void sendAppend(int to, long query, long flow, boolean heartbeat) {
+        if (leads() && (flow != 0 || heartbeat)) {
+            Raft.Append.Builder append = appender.append(to, follower(to).nextIndex(), RaftMessages.echo(query, flow));
+            send.accept(to, Raft.newBuilder().setTerm(term()).setAppend(append.setCommitIndex(commitIndex())));
+        }
+    }
+
+    private FollowerState follower(int node) {
+        return state.leaderState().getFollowerState(new Member(node));
+    }
+
+    private final class Collector implements Transport {
+        @Override
+        public void send(RaftEndpoint to, RaftMessage message) {
+            outgoing.add(new Outgoing(to, message));
+        }
+
+        @Override
+        public boolean isReachable(RaftEndpoint endpoint) {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package larkspur.replication;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+import larkspur.platform.Loop;
+import larkspur.platform.Network;
+import larkspur.platform.Ticker;
+import larkspur.storage.FileDisk;
+import larkspur.storage.RocksEngine;
+
+/** A node's stores on real files, RocksDB and threads. */
+public final class DiskStores implements AutoCloseable {
+    private final List<ExecutorService> threads = new ArrayList<>();
+    private final FileDisk disk;
+    private final RocksEngine engine;
+    private final RaftStores stores;
+
+    /**
+     * Locks the folder and recovers its log. Call it on the loop.
+     *
+     * @param random must not repeat itself after a restart
+     */
+    public DiskStores(Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random) {
+        this(loop, ticker, network, node, folder, random, Limits.PRODUCTION);
+    }
+
+    public DiskStores(
+            Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
+        disk = new FileDisk(folder);
+        engine = new RocksEngine(disk);
+        stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
+    }
+
+    public Stores stores() {
+        return stores;
+    }
+
+    private Executor thread(String name) {
+        ExecutorService thread = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
+        threads.add(thread);
+        return thread;
+    }
+
+    /** Frees the folder, once the loop has stopped. A process that is about to exit need not: nothing is written here. */
+    @Override
+    public void close() {
+        threads.forEach(ExecutorService::close);
+        stores.closeFiles();
+        engine.close();
+        disk.close();
+    }
+}

@@ -1,0 +1,186 @@
+package larkspur.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import larkspur.storage.Draft;
+import larkspur.storage.Effect;
+import larkspur.storage.Effect.Kind;
+import larkspur.storage.Key;
+import larkspur.storage.Position;
+import larkspur.storage.Rows;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store during one term. Each entry is appended within the call that seals it, and the replica deposes this object before
+ * anything else can run in a later term. So the log holds a term's entries without a gap, or a prefix of them.
+ */
+final class LeaderStore implements Store {
+    /** One tick's tasks, which wait for an index to be applied and perhaps for a quorum's word. */
+    private record Waiting(long index, @Nullable Future<?> confirmation, List<Runnable> tasks) {}
+
+    private final Consensus consensus;
+    private final Rows rows;
+    private final Draft draft;
+    private final Runnable requestSeal;
+    private final Queue<Waiting> waiting = new ArrayDeque<>();
+    private @Nullable Leader leader;
+    private List<Runnable> tasks = new ArrayList<>();
+    private long lastIndex;
+    private boolean wantsSeal;
+    private boolean wantsConfirmation;
+    private boolean held;
+    private boolean deposed;
+
+    LeaderStore(Consensus consensus, Rows rows, Runnable requestSeal) {
+        this.consensus = consensus;
+        this.rows = rows;
+        this.draft = new Draft(rows);
+        this.requestSeal = requestSeal;
+        this.lastIndex = rows.applied().index();
+    }
+
+    void handTo(Function<Store, Leader> onLeading) {
+        leader = onLeading.apply(this);
+    }
+
+    @Override
+    public @Nullable ByteString get(ByteString key) {
+        requireTerm();
+        return draft.get(Key.of(key));
+    }
+
+    @Override
+    public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
+        requireTerm();
+        draft.scan(Key.of(from), Key.of(to), visitor);
+    }
+
+    @Override
+    public void insert(ByteString key, ByteString value) {
+        write(Kind.INSERT, key, value);
+    }
+
+    @Override
+    public void put(ByteString key, ByteString value) {
+        write(Kind.PUT, key, value);
+    }
+
+    @Override
+    public void delete(ByteString key) {
+        write(Kind.DELETE, key, ByteString.EMPTY);
+    }
+
+    @Override
+    public void deleteRange(ByteString from, ByteString to) {
+        write(Kind.DELETE_RANGE, from, to);
+    }
+
+    private void write(Kind kind, ByteString key, ByteString value) {
+        joinTick();
+        draft.write(new Effect(kind, Key.of(key), value));
+    }
+
+    @Override
+    public void whenCommitted(Runnable task) {
+        joinTick();
+        tasks.add(task);
+    }
+
+    @Override
+    public void whenConfirmed(Runnable task) {
+        whenCommitted(task);
+        wantsConfirmation = true;
+    }
+
+    @Override
+    public long uncommittedBytes() {
+        return draft.uncommittedBytes();
+    }
+
+    private void joinTick() {
+        requireTerm();
+        if (!wantsSeal) {
+            wantsSeal = true;
+            requestSeal.run();
+        }
+    }
+
+    private void requireTerm() {
+        if (deposed) {
+            throw new IllegalStateException("A store was used after its leader was deposed");
+        }
+    }
+
+    /** While too much is in flight, writes go on gathering in the open entry. */
+    private boolean canSeal() {
+        return wantsSeal && !held && waiting.size() < Consensus.MOST_IN_FLIGHT;
+    }
+
+    void seal() {
+        if (leader == null || !canSeal()) {
+            return;
+        }
+        leader.sealing();
+        ByteString effects = draft.seal();
+        Future<?> confirmation = null;
+        if (effects != null) {
+            // To commit this entry, a majority must acknowledge this leader after every call of this tick.
+            lastIndex = consensus.append(effects);
+        } else if (wantsConfirmation) {
+            confirmation = consensus.confirm();
+        }
+        waiting.add(new Waiting(lastIndex, confirmation, tasks));
+        tasks = new ArrayList<>();
+        wantsSeal = false;
+        wantsConfirmation = false;
+    }
+
+    void commit(Position entry) {
+        draft.commit(entry);
+    }
+
+    void runReadyTasks() {
+        while (!waiting.isEmpty() && isReady(waiting.element())) {
+            waiting.remove().tasks.forEach(Runnable::run);
+        }
+        if (canSeal()) {
+            requestSeal.run();
+        }
+    }
+
+    private boolean isReady(Waiting tick) {
+        if (tick.index > rows.applied().index()) {
+            return false;
+        }
+        return tick.confirmation == null
+                || switch (tick.confirmation.state()) {
+                    case SUCCESS -> true;
+                    case RUNNING -> false;
+                    case FAILED, CANCELLED ->
+                        throw new IllegalStateException(
+                                "MicroRaft refused its leader a read", tick.confirmation.exceptionNow());
+                };
+    }
+
+    /** While held it seals nothing, so that what is in flight can finish before a hand-over. */
+    void hold(boolean hold) {
+        held = hold;
+    }
+
+    boolean isDrained() {
+        return waiting.isEmpty();
+    }
+
+    void depose() {
+        deposed = true;
+        if (leader != null) {
+            leader.deposed();
+        }
+    }
+}

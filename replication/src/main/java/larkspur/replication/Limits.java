@@ -1,0 +1,29 @@
+package larkspur.replication;
+
+import java.time.Duration;
+
+/**
+ * The sizes of one node's storage. Tests shrink them, so that short runs reach checkpoints, recycling and snapshots.
+ *
+ * @param keptSegments how many log segments stay for peers that are behind. At least three
+ * @param recentRowsBytes the heap that all stores' recent rows may take before they are checkpointed
+ * @param checkpointAge how long an applied entry may wait for a checkpoint
+ * @param chunkBytes the size of a snapshot's chunks
+ * @param snapshotBytesPerSecond how fast the node sends snapshots, to all peers together
+ */
+public record Limits(
+        int segmentBytes,
+        int keptSegments,
+        long recentRowsBytes,
+        Duration checkpointAge,
+        int chunkBytes,
+        long snapshotBytesPerSecond) {
+    public static final Limits PRODUCTION =
+            new Limits(32 << 20, 32, 128 << 20, Duration.ofSeconds(30), 512 << 10, 48 << 20);
+
+    public Limits {
+        if (keptSegments < 3) {
+            throw new IllegalArgumentException("The log needs at least 3 segments, not " + keptSegments);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package larkspur.replication;
+
+import io.microraft.RaftConfig;
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.HeartbeatTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Runs one group's MicroRaft tasks when told to, so that a call into MicroRaft is over before anything else happens. Its
+ * settings are whole seconds, so its time runs fast: one of its seconds is two pulses, or 125 ms.
+ */
+final class RaftExecutor implements RaftNodeExecutor {
+    private static final int RAFT_MILLIS_PER_PULSE = 500;
+    private static final int PULSES_PER_RAFT_SECOND = 1000 / RAFT_MILLIS_PER_PULSE;
+    private static final int SHORTEST_ELECTION_PULSES = 4;
+    private static final int LONGEST_ELECTION_PULSES = 12;
+
+    private final Pulse pulse;
+    private final RandomGenerator random;
+    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final NavigableMap<Long, List<Runnable>> timers = new TreeMap<>();
+
+    RaftExecutor(Pulse pulse, RandomGenerator random) {
+        this.pulse = pulse;
+        this.random = random;
+    }
+
+    /** A leader is given up after 1.1 s of silence, and a pre-vote is repeated after 125 ms. */
+    static RaftConfig.RaftConfigBuilder timeouts() {
+        return RaftConfig.newBuilder()
+                .setLeaderHeartbeatPeriodSecs(1)
+                .setLeaderHeartbeatTimeoutSecs(9)
+                .setLeaderElectionTimeoutMillis(RAFT_MILLIS_PER_PULSE + 1)
+                .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE);
+    }
+
+    Clock clock() {
+        // It starts late, because MicroRaft dates a heartbeat that never came at zero.
+        InstantSource pulses = () -> Instant.ofEpochMilli((pulse.now() + 1000) * RAFT_MILLIS_PER_PULSE);
+        return pulses.withZone(ZoneOffset.UTC);
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void submit(Runnable task) {
+        tasks.add(task);
+    }
+
+    @Override
+    public void schedule(Runnable task, long delay, TimeUnit unit) {
+        long due = pulse.now() + Math.ceilDiv(unit.toMillis(delay), RAFT_MILLIS_PER_PULSE);
+        if (task instanceof HeartbeatTask) {
+            due -= due % PULSES_PER_RAFT_SECOND;
+        } else if (task instanceof LeaderElectionTimeoutTask) {
+            // MicroRaft's own jitter is less than a pulse, so a split vote would repeat itself.
+            due = pulse.now() + random.nextInt(SHORTEST_ELECTION_PULSES, LONGEST_ELECTION_PULSES + 1);
+        }
+        timers.computeIfAbsent(due, _ -> new ArrayList<>()).add(task);
+    }
+
+    void queueDueTimers() {
+        while (!timers.isEmpty() && timers.firstKey() <= pulse.now()) {
+            tasks.addAll(timers.pollFirstEntry().getValue());
+        }
+    }
+
+    void drain() {
+        for (Runnable task; (task = tasks.poll()) != null; ) {
+            task.run();
+        }
+    }
+}

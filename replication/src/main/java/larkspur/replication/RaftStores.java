@@ -1,0 +1,152 @@
+package larkspur.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import larkspur.platform.Network;
+import larkspur.replication.v1.Envelope;
+import larkspur.storage.Corruption;
+import larkspur.storage.Rows;
+import larkspur.storage.SharedLog;
+import larkspur.storage.Worker;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's replicas, on whatever {@link Machine} it is given. {@link DiskStores} puts them on a real one. */
+public final class RaftStores implements Stores {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftStores.class);
+    private static final int HAND_OVER_PULSES = 3 * Pulse.PER_SECOND;
+
+    private record HandOver(long deadline, Runnable done) {}
+
+    private final Host host;
+    private final SnapshotFetcher fetcher;
+    private final SnapshotSender sender;
+    private final Map<StoreId, Replica> replicas = new LinkedHashMap<>();
+    private final Map<String, Replica> byName = new HashMap<>();
+    private final List<HandOver> handOvers = new ArrayList<>();
+
+    /** Recovers the log, which blocks. */
+    public RaftStores(Machine machine, Limits limits) {
+        host = new Host(machine, limits, recoverLog(machine, limits));
+        fetcher = new SnapshotFetcher(host);
+        sender = new SnapshotSender(host);
+        machine.network().listen(Network.Topic.REPLICATION, this::receive);
+        machine.loop().schedule(Pulse.PERIOD, this::pulse);
+    }
+
+    /** Without its log a node is just one with an old disk, which the start gate makes safe. */
+    private static SharedLog recoverLog(Machine machine, Limits limits) {
+        Worker worker = Host.worker(machine, "log");
+        try {
+            return new SharedLog(machine.disk(), worker, limits.segmentBytes(), limits.keptSegments());
+        } catch (Corruption damage) {
+            LOG.error("{}. It is set aside, and what it held must come from peers", damage.getMessage());
+            SharedLog.setAside(machine.disk());
+            return new SharedLog(machine.disk(), worker, limits.segmentBytes(), limits.keptSegments());
+        }
+    }
+
+    @Override
+    public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
+        Group group = new Group(id, nodes, host.machine.node());
+        if (replicas.containsKey(id)) {
+            throw new IllegalArgumentException(id + " is already open");
+        }
+        if (!group.hasPeers()) {
+            SharedLog.requireNoneSetAside(host.machine.disk());
+        }
+        Replica replica = new Replica(host, group, fetcher, onLeading);
+        replicas.put(id, replica);
+        byName.put(group.name(), replica);
+        host.addReplica();
+        replica.start();
+    }
+
+    @Override
+    public @Nullable Leadership leadership(StoreId id) {
+        Replica replica = replicas.get(id);
+        return replica == null ? null : replica.leadership();
+    }
+
+    @Override
+    public List<ReplicaStatus> status() {
+        return replicas.values().stream().map(Replica::status).toList();
+    }
+
+    @Override
+    public void handOver(Runnable done) {
+        host.leave();
+        handOvers.add(new HandOver(host.pulse.now() + HAND_OVER_PULSES, done));
+        replicas.values().forEach(host.commit::include);
+    }
+
+    private void receive(int from, ByteString bytes) throws InvalidProtocolBufferException {
+        Envelope message = Envelope.parseFrom(bytes);
+        if (message.getVersion() != GroupCommit.WIRE_VERSION) {
+            throw new InvalidProtocolBufferException("Node %d speaks replication version %d, but this node only %d"
+                    .formatted(from, message.getVersion(), GroupCommit.WIRE_VERSION));
+        }
+        Replica replica = byName.get(message.getStore());
+        if (replica == null || !replica.gate().isPeer(from)) {
+            return;
+        }
+        switch (message.getBodyCase()) {
+            case RAFT -> replica.receive(from, message.getRaft());
+            case ASK -> replica.receive(from, message.getAsk());
+            case ANSWER -> replica.receive(from, message.getAnswer());
+            case UNKNOWN_TICKET -> replica.gate().ticketRefused(from);
+            case SNAPSHOT_REQUEST ->
+                sender.offer(replica, from, message.getSnapshotRequest().getRound());
+            case CHUNK_REQUEST -> sender.serve(replica, from, message.getChunkRequest());
+            case MANIFEST -> fetcher.receive(message.getManifest());
+            case CHUNK -> fetcher.receive(message.getChunk());
+            case BODY_NOT_SET -> {}
+        }
+    }
+
+    private void pulse() {
+        host.machine.loop().schedule(Pulse.PERIOD, this::pulse);
+        host.pulse.advance();
+        // A leader that starts may open further stores.
+        List.copyOf(replicas.values()).forEach(Replica::onPulse);
+        fetcher.onPulse();
+        sender.onPulse();
+        beginMostUrgentCheckpoint();
+        finishHandOvers();
+    }
+
+    /** One a pulse, which staggers stores that fall due together. */
+    private void beginMostUrgentCheckpoint() {
+        replicas.values().stream()
+                .filter(replica -> replica.checkpointUrgency() >= 1)
+                .max(Comparator.comparingDouble(Replica::checkpointUrgency))
+                .ifPresent(Replica::beginCheckpoint);
+    }
+
+    private void finishHandOvers() {
+        while (!handOvers.isEmpty()
+                && (host.pulse.now() >= handOvers.getFirst().deadline
+                        || replicas.values().stream().noneMatch(Replica::isHandingOver))) {
+            handOvers.removeFirst().done.run();
+        }
+    }
+
+    /** The loop and the workers must have stopped. */
+    void closeFiles() {
+        for (Replica replica : replicas.values()) {
+            Rows rows = replica.rows();
+            if (rows != null) {
+                rows.database().close();
+            }
+        }
+        host.log.close();
+    }
+}

@@ -1,0 +1,334 @@
+package larkspur.replication;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.function.Function;
+import larkspur.replication.Stores.Leadership;
+import larkspur.replication.Stores.ReplicaStatus;
+import larkspur.replication.v1.Answer;
+import larkspur.replication.v1.Ask;
+import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.Raft;
+import larkspur.storage.Corruption;
+import larkspur.storage.Effects;
+import larkspur.storage.GroupLog;
+import larkspur.storage.Position;
+import larkspur.storage.Rows;
+import larkspur.storage.StoreFolder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's copy of one store. It joins the gate, Raft, the log and the rows, and applies what is committed. */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    /** Applying more than this at a stretch would hold up the loop. */
+    private static final int APPLY_BYTES = 1 << 20;
+
+    /** The slower follower is usually an entry or two behind, and is served from the heap. */
+    private static final int ENTRIES_KEPT_IN_HEAP = 8;
+
+    private final Host host;
+    private final Group group;
+    private final Function<Store, Store.Leader> onLeading;
+    private final SnapshotFetcher fetcher;
+    private final StoreFolder folder;
+    private final GroupLog log;
+    private final StartGate gate;
+    private Rows rows;
+    private Checkpointer checkpointer;
+    private long lineage;
+    private long leadersCommitIndex;
+    private boolean installing;
+    /** Null until the gate opens, and while a snapshot is installed. */
+    private @Nullable Consensus consensus;
+
+    private @Nullable Reign reign;
+
+    Replica(Host host, Group group, SnapshotFetcher fetcher, Function<Store, Store.Leader> onLeading) {
+        this.host = host;
+        this.group = group;
+        this.fetcher = fetcher;
+        this.onLeading = onLeading;
+        this.folder = new StoreFolder(host.machine.disk(), host.machine.engine(), group.name());
+        this.log = host.log.group(group.name());
+        this.gate = new StartGate(group.self(), group.nodes(), log, host.machine.random(), this::send);
+        adopt(folder.recover(group.hasPeers()));
+    }
+
+    /** Takes rows that were just opened, and makes the log go on from them. */
+    private void adopt(Rows opened) {
+        Position checkpoint = opened.checkpoint();
+        if (!log.holds(checkpoint)) {
+            if (!group.hasPeers()) {
+                throw new Corruption(
+                        "The rows and the log of " + group.name() + " don't meet, and it has no other copy");
+            }
+            log.reset(checkpoint);
+        }
+        rows = opened;
+        checkpointer = new Checkpointer(host, rows, log);
+        lineage = host.machine.random().nextLong();
+    }
+
+    void start() {
+        gate.ask();
+        tryOpenGate();
+    }
+
+    private void tryOpenGate() {
+        if (gate.tryOpen()) {
+            startConsensus();
+        }
+    }
+
+    private void startConsensus() {
+        consensus = new Consensus(group, log, commitIndex(), host.pulse, host.machine.random(), this::sendRaft);
+        consensus.start();
+        host.commit.include(this);
+    }
+
+    void send(int node, Envelope.Builder message) {
+        host.commit.send(node, group.name(), message);
+    }
+
+    private void sendRaft(int node, Raft.Builder message) {
+        if (mayStand() || !message.hasVoteRequest()) {
+            gate.pass(node, message.setCanLead(isReady() && mayStand()));
+        }
+    }
+
+    private boolean mayStand() {
+        return gate.isPastFloor() && !host.isLeaving();
+    }
+
+    void receive(int from, Ask ask) {
+        if (gate.answer(from, ask) && consensus != null) {
+            consensus.forgetAcknowledgements(from);
+        }
+    }
+
+    void receive(int from, Answer answer) {
+        if (gate.take(from, answer) && consensus != null) {
+            consensus.greet(from);
+        }
+        tryOpenGate();
+    }
+
+    void receive(int from, Raft message) {
+        if (!gate.admits(from, message) || consensus == null || (message.hasTakeOver() && !mayStand())) {
+            return;
+        }
+        consensus.receive(from, message);
+        if (message.hasAppend() && message.getTerm() == consensus.term()) {
+            Raft.Append append = message.getAppend();
+            leadersCommitIndex = append.getCommitIndex();
+            if (append.getOldest() && lacks(Positions.read(append.getPrevious()))) {
+                fetcher.fetch(this, from);
+            }
+        }
+        followRole();
+        if (reign != null) {
+            reign.heard(from, message);
+            advance();
+        } else {
+            // A follower applies after it has sent its acknowledgement.
+            host.commit.include(this);
+        }
+    }
+
+    void onPulse() {
+        if (host.pulse.isHeartbeat()) {
+            gate.ask();
+        }
+        if (installing) {
+            return;
+        }
+        checkpointer.onPulse();
+        if (reign != null) {
+            reign.onPulse();
+        }
+        if (consensus != null) {
+            consensus.onPulse();
+        }
+        followRole();
+        advance();
+    }
+
+    /** Must follow every call that can change Raft's role, before anybody else runs. */
+    private void followRole() {
+        if (reign != null && reign.isOver()) {
+            Reign over = reign;
+            reign = null;
+            over.end();
+        }
+        if (reign == null && consensus != null && consensus.leads()) {
+            LOG.info("Leading {} in term {}", group.name(), consensus.term());
+            reign = new Reign(group, consensus, log, host.pulse);
+        }
+    }
+
+    void seal() {
+        followRole();
+        LeaderStore store = leaderStore();
+        if (store != null) {
+            store.seal();
+        }
+        if (reign != null) {
+            reign.considerHandOver(host.isLeaving());
+        }
+    }
+
+    /** Applies what is committed and synced here, and lets a leader act on it. */
+    void advance() {
+        if (installing) {
+            return;
+        }
+        apply();
+        if (reign == null || consensus == null) {
+            return;
+        }
+        LeaderStore store = reign.store();
+        if (store == null) {
+            // A node that is about to hand on need not load its work first.
+            reign.considerHandOver(host.isLeaving());
+        } else {
+            store.runReadyTasks();
+        }
+        reign.continueHandOver();
+        if (reign.wantsHandOver(host.isLeaving())) {
+            host.commit.include(this);
+        }
+        if (reign.awaitsStore() && rows.applied().term() == consensus.term()) {
+            reign.serve(new LeaderStore(consensus, rows, () -> host.commit.include(this)), onLeading);
+        }
+    }
+
+    private void apply() {
+        // A lone replica's entries are committed before they are synced.
+        long target = Math.min(commitIndex(), log.syncedIndex());
+        LeaderStore store = leaderStore();
+        for (long bytes = 0; rows.applied().index() < target && !checkpointer.isFull(); ) {
+            if (bytes > APPLY_BYTES) {
+                host.commit.include(this);
+                break;
+            }
+            Position entry = log.positionOf(rows.applied().index() + 1);
+            if (store != null) {
+                store.commit(entry);
+            } else {
+                ByteString effects = log.read(entry.index());
+                bytes += effects.size();
+                rows.apply(effects.isEmpty() ? List.of() : Effects.decode(effects), entry);
+            }
+        }
+        log.release(target - ENTRIES_KEPT_IN_HEAP);
+    }
+
+    private @Nullable LeaderStore leaderStore() {
+        return reign == null ? null : reign.store();
+    }
+
+    private long commitIndex() {
+        return consensus != null
+                ? consensus.commitIndex()
+                : Math.max(log.knownCommitted(), rows.applied().index());
+    }
+
+    /** Whether a committed entry is out of this replica's reach, short of a snapshot. */
+    boolean lacks(Position committed) {
+        return committed.index() > commitIndex() && !log.holds(committed);
+    }
+
+    /**
+     * Swaps in the incoming snapshot, which it must {@link #lacks lack}. Raft stops meanwhile and starts afresh, as after a
+     * crash with a sound disk.
+     */
+    void install(int sourceTerm, Runnable done) {
+        installing = true;
+        consensus = null;
+        if (reign != null) {
+            reign.end();
+            reign = null;
+        }
+        // Otherwise it could tell a deposed leader that it holds entries which that leader never saw committed.
+        if (sourceTerm > log.term()) {
+            log.vote(sourceTerm, GroupLog.NO_VOTE);
+        }
+        Rows old = rows;
+        host.rowsWorker.call(
+                () -> {
+                    old.database().close();
+                    return folder.install();
+                },
+                installed -> {
+                    installing = false;
+                    adopt(installed);
+                    startConsensus();
+                    done.run();
+                });
+    }
+
+    private boolean isReady() {
+        return consensus != null
+                && gate.isPastFloor()
+                && !fetcher.isFetchingFor(this)
+                && rows.applied().index() + Reign.NEAR_ENTRIES >= Math.max(leadersCommitIndex, commitIndex());
+    }
+
+    /** Whether it leads and has somebody to hand on to. */
+    boolean isHandingOver() {
+        return reign != null && reign.hasHeir();
+    }
+
+    @Nullable
+    Leadership leadership() {
+        return consensus == null ? null : consensus.leadership();
+    }
+
+    ReplicaStatus status() {
+        return new ReplicaStatus(
+                group.id(),
+                leadership(),
+                isReady(),
+                gate.waitingFor(),
+                commitIndex(),
+                rows.checkpoint().index());
+    }
+
+    /** Null while a snapshot is installed. */
+    @Nullable
+    Rows rows() {
+        return installing ? null : rows;
+    }
+
+    double checkpointUrgency() {
+        return installing ? 0 : checkpointer.urgency();
+    }
+
+    void beginCheckpoint() {
+        checkpointer.begin();
+    }
+
+    String name() {
+        return group.name();
+    }
+
+    StartGate gate() {
+        return gate;
+    }
+
+    StoreFolder folder() {
+        return folder;
+    }
+
+    int term() {
+        return log.term();
+    }
+
+    /** Changes whenever the rows are opened, since their files may then be others under the same names. */
+    long lineage() {
+        return lineage;
+    }
+}

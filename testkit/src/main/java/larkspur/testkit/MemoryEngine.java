@@ -1,0 +1,175 @@
+package larkspur.testkit;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import larkspur.platform.Disk;
+import larkspur.storage.Checksum;
+import larkspur.storage.Corruption;
+import larkspur.storage.Cursor;
+import larkspur.storage.Database;
+import larkspur.storage.Effect;
+import larkspur.storage.Effects;
+import larkspur.storage.Key;
+import larkspur.storage.Position;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * RocksDB's stand-in: a sorted map that saves each checkpoint as one more immutable file. Its files are on the simulated
+ * disk, so crashes, wipes and snapshots treat them as they would the real ones.
+ */
+public final class MemoryEngine implements Database.Engine {
+    private static final int HEADER_BYTES = 16;
+
+    private final Disk disk;
+
+    public MemoryEngine(Disk disk) {
+        this.disk = disk;
+    }
+
+    @Override
+    public Database open(String folder, Runnable onDamage) {
+        MemoryDatabase database = new MemoryDatabase(folder);
+        for (String name : tables(folder)) {
+            byte[] bytes = read(folder + "/" + name);
+            ByteBuffer header = ByteBuffer.wrap(bytes);
+            int checksum = header.getInt();
+            header.putInt(0, 0);
+            if (Checksum.of(bytes) != checksum) {
+                onDamage.run();
+                throw new Corruption(folder + "/" + name + " is damaged");
+            }
+            Position position = new Position(header.getInt(), header.getLong());
+            database.apply(Effects.decode(ByteString.copyFrom(header)), position);
+        }
+        return database;
+    }
+
+    @Override
+    public void verify(String folder, Runnable onDamage) {
+        open(folder, onDamage).close();
+    }
+
+    private List<String> tables(String folder) {
+        return disk.list(folder).stream()
+                .filter(name -> name.endsWith(Database.IMMUTABLE_SUFFIX))
+                .toList();
+    }
+
+    private byte[] read(String path) {
+        try (Disk.File file = disk.open(path)) {
+            return file.read(0, (int) file.size());
+        }
+    }
+
+    private void save(String path, byte[] bytes) {
+        String partial = path + ".partial";
+        disk.delete(partial);
+        try (Disk.File file = disk.open(partial)) {
+            file.write(0, ByteBuffer.wrap(bytes));
+            file.sync();
+        }
+        disk.rename(partial, path);
+    }
+
+    private final class MemoryDatabase implements Database {
+        private final String folder;
+        private final NavigableMap<Key, ByteString> rows = new TreeMap<>();
+        private Position checkpoint = Position.START;
+        private boolean closed;
+
+        MemoryDatabase(String folder) {
+            this.folder = folder;
+        }
+
+        /** Using a closed RocksDB crashes the JVM, so the simulation must notice too. */
+        private NavigableMap<Key, ByteString> rows() {
+            if (closed) {
+                throw new AssertionError(folder + " was used after it was closed");
+            }
+            return rows;
+        }
+
+        @Override
+        public @Nullable ByteString get(Key key) {
+            return rows().get(key);
+        }
+
+        @Override
+        public Cursor cursor(Key to) {
+            return new MapCursor(rows().headMap(to, false));
+        }
+
+        @Override
+        public Position checkpoint() {
+            return checkpoint;
+        }
+
+        @Override
+        public void write(List<Effect> effects, Position position) {
+            ByteString encoded = Effects.encode(effects);
+            byte[] bytes = new byte[HEADER_BYTES + encoded.size()];
+            ByteBuffer file = ByteBuffer.wrap(bytes);
+            encoded.copyTo(file.putInt(0).putInt(position.term()).putLong(position.index()));
+            file.putInt(0, Checksum.of(bytes));
+            save("%s/%012d%s".formatted(folder, position.index(), IMMUTABLE_SUFFIX), bytes);
+            apply(effects, position);
+        }
+
+        void apply(List<Effect> effects, Position position) {
+            for (Effect effect : effects) {
+                switch (effect.kind()) {
+                    case INSERT, PUT -> rows().put(effect.key(), effect.value());
+                    case DELETE -> rows().remove(effect.key());
+                    case DELETE_RANGE ->
+                        rows().subMap(effect.key(), Key.of(effect.value())).clear();
+                }
+            }
+            checkpoint = position;
+        }
+
+        @Override
+        public void export(String target) {
+            save(target + "/CURRENT", new byte[0]);
+            tables(folder).forEach(name -> save(target + "/" + name, read(folder + "/" + name)));
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+        }
+    }
+
+    private static final class MapCursor implements Cursor {
+        private final NavigableMap<Key, ByteString> rows;
+        private Map.@Nullable Entry<Key, ByteString> row;
+
+        MapCursor(NavigableMap<Key, ByteString> rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public @Nullable Key seek(Key from) {
+            row = rows.ceilingEntry(from);
+            return row == null ? null : row.getKey();
+        }
+
+        @Override
+        public @Nullable Key next() {
+            row = rows.higherEntry(Objects.requireNonNull(row).getKey());
+            return row == null ? null : row.getKey();
+        }
+
+        @Override
+        public ByteString value() {
+            return Objects.requireNonNull(row).getValue();
+        }
+
+        @Override
+        public void close() {}
+    }
+}

@@ -1,0 +1,115 @@
+package larkspur.testkit;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.random.RandomGenerator;
+import larkspur.platform.Loop;
+import larkspur.replication.Limits;
+import larkspur.replication.Machine;
+import larkspur.replication.RaftStores;
+import larkspur.replication.Stores;
+
+/**
+ * Nodes that run the real {@link Stores} on simulated disks.
+ *
+ * {@snippet :
+ * Simulation simulation = new Simulation(seed);
+ * SimulatedCluster cluster = new SimulatedCluster(simulation, (process, stores) -> stores.open(id, nodes, Clerk::new));
+ * nodes.forEach(cluster::start);
+ * simulation.runFor(Duration.ofSeconds(1));
+ * cluster.losePower(0);
+ * }
+ */
+public final class SimulatedCluster {
+    /** Small enough that a few seconds of work reach checkpoints, recycled segments and snapshots. */
+    public static final Limits SMALL = new Limits(256 << 10, 16, 8 << 20, Duration.ofSeconds(3), 16 << 10, 8 << 20);
+
+    private static final long SLOWEST_BACKGROUND_TASK_NANOS = 5_000_000;
+
+    private record Running(SimulatedProcess process, Stores stores) {}
+
+    private final Simulation simulation;
+    private final Limits limits;
+    private final BiConsumer<SimulatedProcess, Stores> boot;
+    private final Map<Integer, SimulatedDisk> disks = new HashMap<>();
+    private final Map<Integer, Running> running = new HashMap<>();
+
+    /** @param boot wires up a node at each of its starts, and opens its stores */
+    public SimulatedCluster(Simulation simulation, BiConsumer<SimulatedProcess, Stores> boot) {
+        this(simulation, SMALL, boot);
+    }
+
+    public SimulatedCluster(Simulation simulation, Limits limits, BiConsumer<SimulatedProcess, Stores> boot) {
+        this.simulation = simulation;
+        this.limits = limits;
+        this.boot = boot;
+    }
+
+    /** Starts a node on whatever its disk holds. */
+    public void start(int node) {
+        SimulatedProcess process = simulation.start(node);
+        SimulatedDisk disk = disk(node);
+        disk.keepPower();
+        Machine machine = new Machine(
+                node,
+                process.loop(),
+                process.ticker(),
+                process.network(),
+                simulation.newRandom(),
+                disk,
+                new MemoryEngine(disk),
+                _ -> backgroundThread(process.loop(), simulation.newRandom()));
+        Stores stores = new RaftStores(machine, limits);
+        running.put(node, new Running(process, stores));
+        boot.accept(process, stores);
+    }
+
+    /** Kills the process. What it wrote stays, synced or not. */
+    public void kill(int node) {
+        process(node).kill();
+    }
+
+    /** Kills the process and tears what it had not synced. */
+    public void losePower(int node) {
+        kill(node);
+        disk(node).losePower();
+    }
+
+    /** Cuts the power in the middle of a task: at the given write, sync, rename or delete from now. */
+    public void losePowerAtChange(int node, int count) {
+        disk(node).losePowerAtChange(count, process(node)::kill);
+    }
+
+    public SimulatedDisk disk(int node) {
+        return disks.computeIfAbsent(node, _ -> new SimulatedDisk(simulation.newRandom()));
+    }
+
+    /** The node's latest process, which may be dead. */
+    public SimulatedProcess process(int node) {
+        return latest(node).process;
+    }
+
+    public Stores stores(int node) {
+        return latest(node).stores;
+    }
+
+    private Running latest(int node) {
+        return Objects.requireNonNull(running.get(node), "The node has never been started");
+    }
+
+    /** Runs tasks in order, each a random while after it was given. */
+    private static Executor backgroundThread(Loop loop, RandomGenerator random) {
+        Queue<Runnable> tasks = new ArrayDeque<>();
+        return task -> {
+            tasks.add(task);
+            Duration delay = Duration.ofNanos(random.nextLong(SLOWEST_BACKGROUND_TASK_NANOS));
+            loop.schedule(delay, () -> tasks.remove().run());
+        };
+    }
+}

@@ -1,0 +1,205 @@
+package larkspur.testkit;
+
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
+import org.jspecify.annotations.Nullable;
+
+/** A disk in memory that keeps only what {@link Disk} promises. It outlives the processes that use it. */
+public final class SimulatedDisk implements Disk {
+    private static final int SECTOR_BYTES = 512;
+
+    /** Ends the task during which the power failed. */
+    static final class PowerCut extends Error {
+        private static final long serialVersionUID = 1;
+    }
+
+    private record Sector(int offset, ByteString bytes) {}
+
+    private final RandomGenerator random;
+    private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
+    private int changesBeforeCut;
+    private @Nullable Runnable onCut;
+    private boolean syncsLate;
+
+    public SimulatedDisk(RandomGenerator random) {
+        this.random = random;
+    }
+
+    /** Keeps or loses each unsynced sector, at random. */
+    public void losePower() {
+        keepPower();
+        files.values().forEach(MemoryFile::losePower);
+    }
+
+    /** Loses power just before the given change from now, in the middle of whichever task makes it. */
+    public void losePowerAtChange(int count, Runnable killProcess) {
+        changesBeforeCut = count;
+        onCut = killProcess;
+    }
+
+    /** Calls off a loss of power that has not come yet. */
+    void keepPower() {
+        onCut = null;
+    }
+
+    /** Plants a bug: a sync returns at once, and takes effect only at the file's next write. */
+    public void acknowledgeBeforeSyncing() {
+        syncsLate = true;
+    }
+
+    public void wipe() {
+        files.clear();
+    }
+
+    /** What a loss of power would leave now, as a backup of a running node holds. */
+    public SimulatedDisk backUp() {
+        SimulatedDisk copy = new SimulatedDisk(random);
+        copy.restore(this);
+        return copy;
+    }
+
+    public void restore(SimulatedDisk backup) {
+        wipe();
+        backup.files.forEach((path, file) -> files.put(path, new MemoryFile(file.synced)));
+    }
+
+    public void flipBit(String path, int offset) {
+        MemoryFile file = Objects.requireNonNull(files.get(path), path);
+        file.synced[offset] ^= 1;
+        file.cached[offset] ^= 1;
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        return under(folder).keySet().stream()
+                .map(path -> path.substring(folder.length() + 1).replaceFirst("/.*", ""))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    @Override
+    public File open(String path) {
+        return files.computeIfAbsent(path, _ -> new MemoryFile(new byte[0]));
+    }
+
+    @Override
+    public void rename(String from, String to) {
+        change();
+        List<String> moved = tree(from);
+        if (moved.isEmpty() || !tree(to).isEmpty()) {
+            throw new StorageFailure("Could not rename " + from + " to " + to);
+        }
+        moved.forEach(path -> files.put(to + path.substring(from.length()), files.remove(path)));
+    }
+
+    @Override
+    public void delete(String path) {
+        for (String file : tree(path)) {
+            change();
+            files.remove(file);
+        }
+    }
+
+    private NavigableMap<String, MemoryFile> under(String folder) {
+        return files.subMap(folder + '/', true, folder + (char) ('/' + 1), false);
+    }
+
+    private List<String> tree(String path) {
+        return files.containsKey(path) ? List.of(path) : List.copyOf(under(path).keySet());
+    }
+
+    private void change() {
+        if (onCut != null && --changesBeforeCut <= 0) {
+            onCut.run();
+            losePower();
+            throw new PowerCut();
+        }
+    }
+
+    private static byte[] grown(byte[] file, int size) {
+        return size > file.length ? Arrays.copyOf(file, size) : file;
+    }
+
+    private final class MemoryFile implements File {
+        private final List<Sector> unsynced = new ArrayList<>();
+        private byte[] synced;
+        private byte[] cached;
+        private boolean owesSync;
+
+        MemoryFile(byte[] content) {
+            synced = content.clone();
+            cached = content.clone();
+        }
+
+        @Override
+        public long size() {
+            return cached.length;
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            if (offset + length > cached.length) {
+                throw new StorageFailure("Read past the end of a file");
+            }
+            return Arrays.copyOfRange(cached, (int) offset, (int) offset + length);
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer buffer) {
+            if (owesSync) {
+                persist();
+            }
+            change();
+            ByteString bytes = ByteString.copyFrom(buffer);
+            cached = grown(cached, (int) offset + bytes.size());
+            bytes.copyTo(cached, (int) offset);
+            for (int at = 0; at < bytes.size(); at += SECTOR_BYTES) {
+                unsynced.add(
+                        new Sector((int) offset + at, bytes.substring(at, Math.min(at + SECTOR_BYTES, bytes.size()))));
+            }
+        }
+
+        @Override
+        public void sync() {
+            change();
+            owesSync = true;
+            if (!syncsLate) {
+                persist();
+            }
+        }
+
+        @Override
+        public void close() {
+            if (owesSync) {
+                persist();
+            }
+        }
+
+        private void persist() {
+            int size = unsynced.stream()
+                    .mapToInt(sector -> sector.offset + sector.bytes.size())
+                    .max()
+                    .orElse(0);
+            synced = grown(synced, size);
+            unsynced.forEach(sector -> sector.bytes.copyTo(synced, sector.offset));
+            unsynced.clear();
+            owesSync = false;
+        }
+
+        void losePower() {
+            unsynced.removeIf(_ -> random.nextBoolean());
+            persist();
+            cached = synced.clone();
+        }
+    }
+}

@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<configuration>
+  <appender name="stdout" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder>
+      <pattern>%level %logger{0}: %msg%n</pattern>
+    </encoder>
+  </appender>
+  <logger name="io.microraft" level="ERROR"/>
+  <root level="${logLevel:-ERROR}">
+    <appender-ref ref="stdout"/>
+  </root>
+</configuration>
