@@ -1,0 +1,166 @@
+package larkspur.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/** The operator's HTTP client. Every node answers every request, so it goes on to the next when one can't. */
+final class Api {
+    private static final Duration TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    /** Longer than an election, during which a shard answers 503. */
+    private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+    private static final HttpClient HTTP = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(PROBE_TIMEOUT)
+            .build();
+
+    private final List<URI> nodes;
+    private final String key;
+
+    Api(List<URI> nodes, String key) {
+        this.nodes = new ArrayList<>(nodes);
+        this.key = key;
+    }
+
+    JsonNode get(String path) throws InterruptedException {
+        return result(call("GET", path, ""));
+    }
+
+    /** Empty on a 404. */
+    Optional<JsonNode> find(String path) throws InterruptedException {
+        var answer = call("GET", path, "");
+        return answer.statusCode() == 404 ? Optional.empty() : Optional.of(result(answer));
+    }
+
+    JsonNode post(String path, String body) throws InterruptedException {
+        return result(call("POST", path, body));
+    }
+
+    /** Text as one segment of a path, or one value in a query. */
+    static String escape(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    /** Repeats the request while its outcome is undecided. One key covers the repeats, so they start one job. */
+    private HttpResponse<String> call(String method, String path, String body) throws InterruptedException {
+        String idempotencyKey = UUID.randomUUID().toString();
+        var deadline = new Deadline(PATIENCE);
+        while (true) {
+            String trouble = "";
+            boolean anyAnswered = false;
+            for (int tried = 0; tried < nodes.size(); tried++, Collections.rotate(nodes, -1)) {
+                URI node = nodes.getFirst();
+                try {
+                    var request = request(method, URI.create(node + path), body, TIMEOUT)
+                            .header("Idempotency-Key", idempotencyKey);
+                    var answer = HTTP.send(authorized(request), BodyHandlers.ofString());
+                    if (answer.statusCode() != 503) {
+                        return answer;
+                    }
+                    anyAnswered = true;
+                    trouble = problem(answer)
+                            + answer.headers()
+                                    .firstValue("Location")
+                                    .map(job -> ". See " + job)
+                                    .orElse("");
+                } catch (IOException e) {
+                    trouble = anyAnswered ? trouble : "no node answers; the last tried, " + node + ", " + why(e);
+                }
+            }
+            if (!anyAnswered || !deadline.pause()) {
+                throw new Failure(trouble);
+            }
+        }
+    }
+
+    /** Whether one read, with the key and with no retry, gives the expected answer. */
+    boolean succeeds(URI url, Predicate<JsonNode> expected) {
+        return probe(authorized(request("GET", url, "", PROBE_TIMEOUT)), answer -> expected.test(json(answer)));
+    }
+
+    /** Whether a read that needs no key answers 200. */
+    static boolean isOk(URI url) {
+        return probe(request("GET", url, "", PROBE_TIMEOUT).build(), _ -> true);
+    }
+
+    /** Sets one of a simulator's controls. */
+    static void put(URI url, String body) throws IOException, InterruptedException {
+        var answer = HTTP.send(request("PUT", url, body, TIMEOUT).build(), BodyHandlers.ofString());
+        if (answer.statusCode() / 100 != 2) {
+            throw new Failure(problem(answer));
+        }
+    }
+
+    private static boolean probe(HttpRequest request, Predicate<HttpResponse<String>> expected) {
+        return HTTP.sendAsync(request, BodyHandlers.ofString())
+                .thenApply(answer -> answer.statusCode() == 200 && expected.test(answer))
+                .exceptionally(_ -> false)
+                .join();
+    }
+
+    private HttpRequest authorized(HttpRequest.Builder request) {
+        return request.header("Authorization", "Bearer " + key).build();
+    }
+
+    private static HttpRequest.Builder request(String method, URI url, String body, Duration timeout) {
+        var request = HttpRequest.newBuilder(url).timeout(timeout).method(method, BodyPublishers.ofString(body));
+        return body.isEmpty() ? request : request.header("Content-Type", "application/json");
+    }
+
+    private static JsonNode result(HttpResponse<String> answer) {
+        JsonNode json = json(answer);
+        if (answer.statusCode() / 100 != 2 || !json.isObject()) {
+            throw new Failure(problem(answer));
+        }
+        return json;
+    }
+
+    private static String problem(HttpResponse<String> answer) {
+        JsonNode problem = json(answer);
+        return problem.has("code") && problem.has("detail")
+                ? "%s (%d %s)"
+                        .formatted(
+                                problem.path("detail").asString(),
+                                answer.statusCode(),
+                                problem.path("code").asString())
+                : "%s answered %d, and not as Larkspur does".formatted(answer.uri(), answer.statusCode());
+    }
+
+    private static JsonNode json(HttpResponse<String> answer) {
+        try {
+            return Json.MAPPER.readTree(answer.body());
+        } catch (JacksonException _) {
+            return MissingNode.getInstance();
+        }
+    }
+
+    private static String why(IOException e) {
+        return switch (e) {
+            case ConnectException _ -> "can't be reached";
+            case HttpTimeoutException _ -> "timed out";
+            case IOException other -> "failed with " + Larkspur.describe(other);
+        };
+    }
+}

@@ -1,0 +1,69 @@
+package larkspur.cli;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** {@code cluster.json}: what {@code up} tells scripts and other commands, and remembers for its next run. */
+record ClusterFile(
+        int format,
+        @JsonProperty(required = true) String storefrontKey,
+        @JsonProperty(required = true) String operatorKey,
+        @JsonProperty(required = true) String clusterSecret,
+        URI paymentUrl,
+        URI warehouseUrl,
+        @JsonProperty(required = true) List<Entry> nodes,
+        List<Entry> simulators,
+        @JsonProperty(required = true) ClusterPlan settings) {
+    static final int FORMAT = 1;
+
+    /** A process. Its {@code pid} is the one that {@code up} last saw. */
+    record Entry(URI url, @Nullable Long pid, String dataDir, String log, List<String> command) {}
+
+    static Path in(Path dir) {
+        return dir.resolve("cluster.json");
+    }
+
+    static Optional<ClusterFile> read(Path dir) throws IOException {
+        Path file = in(dir);
+        if (Files.notExists(file)) {
+            return Optional.empty();
+        }
+        try {
+            JsonNode json = Json.MAPPER.readTree(Files.readAllBytes(file));
+            if (json.path("format").asInt(0) != FORMAT) {
+                throw new Failure("%s has format '%s', and this version reads only format %d"
+                        .formatted(file, json.path("format"), FORMAT));
+            }
+            return Optional.of(Json.MAPPER.treeToValue(json, ClusterFile.class));
+        } catch (JacksonException e) {
+            // The parser's own message may quote a key.
+            throw new Failure(file + " is damaged: it is not the JSON that `up` wrote");
+        }
+    }
+
+    void write(Path dir) throws IOException {
+        writePrivately(in(dir), Json.pretty(this) + "\n");
+    }
+
+    /** Whole or not at all, and never readable by others: a temporary file is born with mode 600. */
+    static void writePrivately(Path file, String text) throws IOException {
+        Path draft = Files.createTempFile(file.getParent(), "." + file.getFileName(), null);
+        Files.writeString(draft, text, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public String toString() {
+        return settings.toString();
+    }
+}

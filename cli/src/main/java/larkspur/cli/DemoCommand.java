@@ -1,0 +1,170 @@
+package larkspur.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "demo",
+        description = "Run a short sale through a payment outage and a killed node, and check every order.")
+final class DemoCommand implements Callable<Integer> {
+    private static final int NODES = 3;
+    /** Seven JVMs, all still compiling, must keep up with this on two cores. */
+    private static final int ORDERS_A_SECOND = 200;
+
+    // The script, in seconds of the sale.
+    private static final int PAYMENT_FAILS = 4;
+    private static final int PAYMENT_RETURNS = 9;
+    private static final int NODE_DIES = 13;
+    private static final int NODE_RETURNS = 17;
+    private static final int SALE_ENDS = 24;
+
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final String ROW = "%5s %9s %9s %8s  %-6s %s%n";
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        try (var scratch = new Scratch("larkspur-demo-")) {
+            try {
+                return run(scratch.dir(), spec.commandLine().getOut());
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                if (scratch.signalled()) {
+                    throw new Failure("interrupted; everything is stopped and removed", e);
+                }
+                throw e;
+            }
+        }
+    }
+
+    private static int run(Path dir, PrintWriter out) throws IOException, InterruptedException {
+        ClusterPlan plan = ClusterPlan.onFreePorts(NODES);
+        var cluster = new LocalCluster(dir, plan, Optional.empty());
+        out.printf("Starting %d nodes, a payment provider and a warehouse in %s%n", NODES, dir);
+        cluster.up(out);
+
+        out.printf(
+                "A flash sale: %d orders a second for %d s, with declines, double clicks and sell-outs.%n%n",
+                ORDERS_A_SECOND, SALE_ENDS);
+        Path loadLog = dir.resolve("load.log");
+        Process load = larkspur("load", "--dir=" + dir, "--rate=" + ORDERS_A_SECOND, "--duration=" + SALE_ENDS + "s")
+                .redirectOutput(loadLog.toFile())
+                .start();
+        boolean scriptEnded = play(cluster, plan.paymentUrl().resolve("/sim/faults"), load, out);
+        String lastLine = Files.readString(loadLog).lines().reduce("", (_, later) -> later);
+        if (load.exitValue() != 0 || !scriptEnded) {
+            throw new Failure("the load failed: " + lastLine);
+        }
+        long accepted = Json.MAPPER.readTree(lastLine).path("accepted").asLong();
+        awaitReturn(cluster);
+
+        out.printf("%nChecking every answer that shoppers got against the cluster and the providers' ledgers.%n");
+        Process verify = larkspur("verify", "--dir=" + dir)
+                .redirectOutput(Redirect.INHERIT)
+                .start();
+        if (verify.waitFor() != 0) {
+            out.printf("%nFAILED: not every promise could be shown to hold.%n");
+            return ExitCode.SOFTWARE;
+        }
+        out.printf(
+                "%nPASSED: all %,d accepted orders settled exactly once, through a payment outage and a killed node.%n",
+                accepted);
+        return ExitCode.OK;
+    }
+
+    /** Plays the faults and reports each second, until the load ends. Returns whether all were played. */
+    private static boolean play(LocalCluster cluster, URI paymentFaults, Process load, PrintWriter out)
+            throws IOException, InterruptedException {
+        Api api = cluster.api();
+        Member victim = cluster.nodes().getLast();
+        var firstOrder = new Deadline(PATIENCE);
+        while (load.isAlive() && api.get("/v1/cluster").at("/backlog/accepted").asLong() == 0) {
+            if (!firstOrder.pause()) {
+                throw new Failure("no order was accepted within " + PATIENCE.toSeconds() + " s");
+            }
+        }
+        out.printf(ROW, "TIME", "ACCEPTED", "SETTLED", "WAITING", "NODES", "PAYMENT");
+        long startNanos = System.nanoTime();
+        long played = 0;
+        while (!load.waitFor(SECOND.minusNanos((System.nanoTime() - startNanos) % SECOND.toNanos()))) {
+            long second = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
+            out.print(progress(second, api.get("/v1/cluster")));
+            // A slow report may skip a second, but never that second's event.
+            while (played < second) {
+                played++;
+                if (played == PAYMENT_FAILS) {
+                    Api.put(paymentFaults, "[{\"fault\": \"refuse\"}]");
+                    out.println(
+                            "   -- The payment provider goes down. Orders are still accepted, and wait as pending.");
+                } else if (played == PAYMENT_RETURNS) {
+                    Api.put(paymentFaults, "[]");
+                    out.println("   -- The provider is back. The backlog is let through gradually.");
+                } else if (played == NODE_DIES) {
+                    victim.process()
+                            .orElseThrow(() -> new Failure(victim.name() + " has died by itself"))
+                            .destroyForcibly();
+                    out.println("   -- " + victim.name() + " is killed with SIGKILL. The others take over its orders.");
+                } else if (played == NODE_RETURNS) {
+                    victim.start();
+                    out.println("   -- " + victim.name() + " starts again from its disk.");
+                }
+            }
+            out.flush();
+        }
+        return played >= NODE_RETURNS;
+    }
+
+    private static String progress(long second, JsonNode cluster) {
+        JsonNode backlog = cluster.path("backlog");
+        List<JsonNode> ready = cluster.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("ready").asBoolean())
+                .toList();
+        boolean paymentDown = ready.stream()
+                .anyMatch(node -> StatusCommand.gate(node, "payment").startsWith("down"));
+        return ROW.formatted(
+                second + " s",
+                count(backlog, "accepted"),
+                count(backlog, "settled"),
+                count(backlog, "moving"),
+                ready.size() + " of " + NODES,
+                paymentDown ? "down" : "up");
+    }
+
+    /** A sum that leaves out a shard in mid-election would look like lost orders. */
+    private static String count(JsonNode backlog, String field) {
+        return backlog.path("unanswered_shards").isEmpty()
+                ? "%,d".formatted(backlog.path(field).asLong())
+                : "?";
+    }
+
+    private static void awaitReturn(LocalCluster cluster) throws InterruptedException {
+        var deadline = new Deadline(PATIENCE);
+        for (Member node : cluster.nodes()) {
+            while (!Api.isOk(node.url().resolve("/readyz"))) {
+                if (!deadline.pause()) {
+                    throw new Failure(node.name() + " has not caught up after " + PATIENCE.toSeconds() + " s");
+                }
+            }
+        }
+    }
+
+    private static ProcessBuilder larkspur(String... arguments) {
+        return Launcher.detached(Launcher.command(List.of(arguments)));
+    }
+}

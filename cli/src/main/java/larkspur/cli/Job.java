@@ -1,0 +1,72 @@
+package larkspur.cli;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A bulk replay or cancellation, as the API reported it. */
+record Job(JsonNode json) {
+    static final String REPLAYS = "/v1/replays";
+    static final String CANCELLATIONS = "/v1/cancellations";
+
+    static String path(String id) {
+        return (id.startsWith("cancel") ? CANCELLATIONS : REPLAYS) + "/" + Api.escape(id);
+    }
+
+    /** Both kinds in one list, in the form that the API has for each. */
+    static JsonNode list(Api api) throws InterruptedException {
+        List<JsonNode> jobs = new ArrayList<>();
+        Set<JsonNode> unanswered = new LinkedHashSet<>();
+        for (String kind : List.of(REPLAYS, CANCELLATIONS)) {
+            JsonNode answer = api.get(kind);
+            answer.path("jobs").forEach(jobs::add);
+            answer.path("unanswered_shards").forEach(unanswered::add);
+        }
+        jobs.sort(Comparator.comparing((JsonNode job) -> job.path("started_at").asString())
+                .reversed());
+        ObjectNode result = Json.MAPPER.createObjectNode();
+        result.putArray("jobs").addAll(jobs);
+        result.putArray("unanswered_shards").addAll(unanswered);
+        return result;
+    }
+
+    String id() {
+        return json.path("id").asString();
+    }
+
+    boolean isRunning() {
+        return state().equals("running");
+    }
+
+    boolean succeeded() {
+        return state().equals("finished") && refused() == 0;
+    }
+
+    String describe() {
+        return "%s %s: %,d of %,d done"
+                        .formatted(
+                                id(),
+                                state(),
+                                json.path("done").asLong(),
+                                json.path("matched").asLong())
+                + (refused() == 0 ? "" : ", %,d refused".formatted(refused()))
+                + shards("unanswered_shards", "; no answer from shards ")
+                + shards("missing_shards", "; it never reached shards ");
+    }
+
+    long refused() {
+        return json.path("refused").asLong();
+    }
+
+    private String state() {
+        return json.path("state").asString();
+    }
+
+    private String shards(String field, String phrase) {
+        return json.path(field).isEmpty() ? "" : phrase + json.path(field);
+    }
+}

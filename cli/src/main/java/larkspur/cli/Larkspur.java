@@ -1,0 +1,160 @@
+package larkspur.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import larkspur.load.DurationConverter;
+import larkspur.load.LoadCommand;
+import larkspur.node.NodeCommand;
+import larkspur.simulators.SimulateCommand;
+import larkspur.verify.VerifyCommand;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExecutionException;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IVersionProvider;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.RunLast;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The {@code larkspur} command: what all its subcommands share. */
+@Command(
+        name = "larkspur",
+        description = "An order pipeline. Start with `larkspur demo`.",
+        footer = {
+            "",
+            "Any option can also come from a variable (--data-dir is LARKSPUR_DATA_DIR) or from the --config file.",
+            "In a checkout, `./larkspur test` runs the lint and every test."
+        },
+        synopsisSubcommandLabel = "COMMAND",
+        versionProvider = Larkspur.Version.class,
+        subcommands = {
+            DemoCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            StatusCommand.class,
+            DeadLettersCommand.class,
+            LoadCommand.class,
+            VerifyCommand.class,
+            NodeCommand.class,
+            SimulateCommand.class,
+            CommandLine.HelpCommand.class
+        })
+public final class Larkspur {
+    @Option(
+            names = "--config",
+            scope = ScopeType.INHERIT,
+            order = 100,
+            paramLabel = "FILE",
+            description = "A properties file of options, such as data-dir=/var/lib/larkspur.")
+    private @Nullable Path config;
+
+    @Option(
+            names = "--pid-file",
+            scope = ScopeType.INHERIT,
+            hidden = true,
+            paramLabel = "FILE",
+            description = "Holds this process's id, and is locked for as long as it runs.")
+    private @Nullable Path pidFile;
+
+    @Option(names = "--version", versionHelp = true, description = "Show the version.")
+    boolean version;
+
+    private Larkspur() {}
+
+    public static void main(String[] args) {
+        System.exit(commandLine(System.getenv()).execute(args));
+    }
+
+    static CommandLine commandLine(Map<String, String> environment) {
+        var root = new Larkspur();
+        var commandLine = new CommandLine(root);
+        addHelp(commandLine);
+        return commandLine
+                .registerConverter(Duration.class, new DurationConverter())
+                .setDefaultValueProvider(new OptionSources(environment, () -> root.config))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setUsageHelpWidth(110)
+                .setExecutionStrategy(root::execute)
+                .setParameterExceptionHandler((e, _) -> reportUsage(e))
+                .setExecutionExceptionHandler((e, command, _) -> reportFailure(e, command));
+    }
+
+    private static void addHelp(CommandLine command) {
+        if (command.getCommandSpec().findOption("--help") == null) {
+            command.getCommandSpec()
+                    .addOption(CommandLine.Model.OptionSpec.builder("-h", "--help")
+                            .usageHelp(true)
+                            .order(101)
+                            .description("Show this help.")
+                            .build());
+        }
+        command.getSubcommands().values().forEach(Larkspur::addHelp);
+    }
+
+    private int execute(ParseResult parsed) {
+        try {
+            if (pidFile != null) {
+                PidFile.holdUntilExit(pidFile);
+            }
+            return new RunLast().execute(parsed);
+        } catch (IOException | Failure e) {
+            throw new ExecutionException(parsed.asCommandLineList().getLast(), describe(e), e);
+        }
+    }
+
+    private static int reportUsage(ParameterException e) {
+        CommandLine command = e.getCommandLine();
+        String name = command.getCommandSpec().qualifiedName();
+        if (!command.getSubcommands().isEmpty() && Objects.equals(e.getMessage(), "Missing required subcommand")) {
+            command.usage(command.getErr());
+        } else if (e instanceof UnmatchedArgumentException unmatched
+                && !unmatched.getSuggestions().isEmpty()) {
+            command.getErr()
+                    .printf(
+                            "%s: %s. Did you mean %s?%n",
+                            name, e.getMessage(), unmatched.getSuggestions().getFirst());
+        } else {
+            command.getErr().printf("%s: %s (see `%s --help`)%n", name, e.getMessage(), name);
+        }
+        return ExitCode.USAGE;
+    }
+
+    private static int reportFailure(Exception e, CommandLine command) {
+        LoggerFactory.getLogger(Larkspur.class).debug("The command failed", e);
+        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describe(e));
+        return ExitCode.SOFTWARE;
+    }
+
+    /** The JDK's file exceptions give only a path as their message. */
+    static String describe(Throwable e) {
+        return switch (e) {
+            case NoSuchFileException missing -> missing.getFile() + " does not exist";
+            case AccessDeniedException denied -> "permission denied for " + denied.getFile();
+            case FileAlreadyExistsException taken -> taken.getFile() + " exists and is not a folder";
+            case UncheckedIOException wrapper
+            when String.valueOf(wrapper.getCause()).equals(wrapper.getMessage()) ->
+                describe(Objects.requireNonNull(wrapper.getCause()));
+            case Throwable other -> Objects.requireNonNullElse(other.getMessage(), other.toString());
+        };
+    }
+
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"larkspur " + Larkspur.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package larkspur.cli;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One process of a local cluster: a node or a simulator. Its pid file and log lie outside its data, and outlast it. */
+record Member(Path clusterDir, String name, URI url, List<Integer> ports, List<String> options) {
+    static Path pidFolder(Path clusterDir) {
+        return clusterDir.resolve("pids");
+    }
+
+    Path dataDir() {
+        return clusterDir.resolve("data").resolve(name);
+    }
+
+    Path log() {
+        return clusterDir.resolve("logs").resolve(name + ".log");
+    }
+
+    Path pidFile() {
+        return pidFolder(clusterDir).resolve(name + ".pid");
+    }
+
+    List<String> arguments() {
+        return Stream.concat(
+                        options.stream(),
+                        Stream.of(
+                                "--data-dir",
+                                dataDir().toString(),
+                                "--pid-file",
+                                pidFile().toString()))
+                .toList();
+    }
+
+    /** Its process, whether {@code up} started it or a person did. */
+    Optional<ProcessHandle> process() {
+        return PidFile.holder(pidFile());
+    }
+
+    void requireFreePorts() {
+        for (int port : ports) {
+            ClusterPlan.obstacleToBinding(port).ifPresent(cause -> {
+                throw new Failure("%s can't have port %d (%s). Stop what uses it, or give another --port"
+                        .formatted(name, port, cause));
+            });
+        }
+    }
+
+    Process start() throws IOException {
+        Files.createDirectories(log().getParent());
+        return Launcher.detached(Launcher.command(arguments()))
+                .redirectOutput(Redirect.appendTo(log().toFile()))
+                .start();
+    }
+
+    ClusterFile.Entry entry() {
+        return new ClusterFile.Entry(
+                url,
+                process().map(ProcessHandle::pid).orElse(null),
+                dataDir().toString(),
+                log().toString(),
+                Launcher.command(arguments()));
+    }
+}

@@ -1,0 +1,46 @@
+package larkspur.cli;
+
+import java.io.PrintWriter;
+import java.util.function.Consumer;
+import larkspur.load.ClusterOptions;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
+
+/** What the operator's commands share: a cluster to ask, and two forms of answer. */
+final class OperatorOptions {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command;
+
+    @Mixin
+    private ClusterOptions cluster;
+
+    @Option(names = "--json", description = "Print the result as one line of JSON.")
+    private boolean json;
+
+    Api api() {
+        return new Api(cluster.nodes(), cluster.operatorKey());
+    }
+
+    /** Standard output gets the result and nothing else. */
+    void print(JsonNode result, Consumer<PrintWriter> forPeople) {
+        PrintWriter out = command.commandLine().getOut();
+        if (json) {
+            out.println(result);
+        } else {
+            forPeople.accept(out);
+        }
+    }
+
+    /** For previews, questions and progress. */
+    PrintWriter aside() {
+        return command.commandLine().getErr();
+    }
+
+    ParameterException refusal(String message) {
+        return new ParameterException(command.commandLine(), message);
+    }
+}

@@ -1,0 +1,127 @@
+package larkspur.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+/** Replays or cancels one order, or previews, confirms and follows a job that does so for many. */
+abstract sealed class Resolution implements Callable<Integer> {
+    private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
+
+    @Command(name = "replay", description = "Resume one parked order, those that match a filter, or all.")
+    static final class Replay extends Resolution {
+        Replay() {
+            super("replay", Job.REPLAYS, "their holds have expired, so cancel them instead", true);
+        }
+    }
+
+    @Command(name = "cancel", description = "Cancel stuck orders and undo their work. This can't be taken back.")
+    static final class Cancel extends Resolution {
+        Cancel() {
+            super("cancel", Job.CANCELLATIONS, "their orders are not stuck, so replay them instead", false);
+        }
+    }
+
+    @Mixin
+    private OperatorOptions operator;
+
+    @Mixin
+    private Selection.OneOrder one;
+
+    @Mixin
+    private Selection.Filter filter;
+
+    @Option(names = "--all", description = "Every dead letter.")
+    private boolean all;
+
+    @Option(names = "--dry-run", description = "Only show what matches.")
+    private boolean dryRun;
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Don't ask before acting on many.")
+    private boolean yes;
+
+    private final String verb;
+    private final String jobs;
+    private final String whyRefused;
+    private final boolean allByDefault;
+
+    private Resolution(String verb, String jobs, String whyRefused, boolean allByDefault) {
+        this.verb = verb;
+        this.jobs = jobs;
+        this.whyRefused = whyRefused;
+        this.allByDefault = allByDefault;
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        boolean many = all || !filter.fields().isEmpty();
+        Optional<String> order = one.path(operator);
+        if (order.isPresent() == many && (many || !allByDefault)) {
+            throw operator.refusal("Say what to " + verb + ": either one order, or --service, --reason or --all");
+        }
+        return order.isPresent() ? resolveOne(order.get()) : resolveMany();
+    }
+
+    private int resolveOne(String path) throws InterruptedException {
+        JsonNode order = dryRun ? operator.api().get(path) : operator.api().post(path + "/" + verb, "");
+        operator.print(
+                order,
+                out -> Table.printFields(order, out, "id", "customer", "status", "step", "replays", "hold", "charge"));
+        return ExitCode.OK;
+    }
+
+    private int resolveMany() throws IOException, InterruptedException {
+        Api api = operator.api();
+        PrintWriter aside = operator.aside();
+        String body = Json.MAPPER.writeValueAsString(filter.fields());
+        JsonNode preview = api.post(jobs + "?dry_run=true", body);
+        long matched = preview.path("matched").asLong();
+        if (dryRun || matched == 0) {
+            operator.print(preview, out -> DeadLettersCommand.printCauses(preview, filter, out));
+            return ExitCode.OK;
+        }
+        DeadLettersCommand.printCauses(preview, filter, aside);
+        if (!yes) {
+            confirm(matched, aside);
+        }
+
+        var job = new Job(api.post(jobs, body));
+        aside.printf("The job goes on even if you leave. To stop it: larkspur dead-letters stop %s%n", job.id());
+        while (job.isRunning()) {
+            aside.println(job.describe());
+            Thread.sleep(BETWEEN_REPORTS);
+            job = new Job(api.get(Job.path(job.id())));
+        }
+        Job ended = job;
+        operator.print(ended.json(), out -> out.println(ended.describe()));
+        if (ended.refused() > 0) {
+            aside.printf("The refused ones stay in `larkspur dead-letters list`: %s.%n", whyRefused);
+        }
+        return ended.succeeded() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    private void confirm(long matched, PrintWriter aside) throws IOException {
+        aside.printf("%,d matched. Go on and %s? [y/N] ", matched, verb).flush();
+        String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
+        if (answer == null) {
+            aside.println();
+            throw new Failure("nothing was done, since nobody answered. In a script, add --yes");
+        }
+        if (!answer.strip().matches("(?i)y|yes")) {
+            throw new Failure("nothing was done");
+        }
+    }
+}

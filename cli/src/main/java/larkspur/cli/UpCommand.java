@@ -1,0 +1,155 @@
+package larkspur.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "up",
+        sortOptions = false,
+        description = {
+            "Start a cluster and both simulators on this machine.",
+            "Run again, it keeps the data and settings, and starts whatever is not running."
+        })
+final class UpCommand implements Callable<Integer> {
+    private static final int DEFAULT_NODES = 3;
+    private static final int DEFAULT_PORT = 8080;
+    private static final String DRILL = "--drill-poison-customer";
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--dir", required = true, paramLabel = "D", description = "Holds cluster.json, data and logs.")
+    private Path dir;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: " + DEFAULT_NODES + ".")
+    private @Nullable Integer nodes;
+
+    @Option(
+            names = "--port",
+            paramLabel = "PORT",
+            description = "The first of 200 ports on loopback. Default: " + DEFAULT_PORT + ".")
+    private @Nullable Integer port;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Default: one for each node.")
+    private @Nullable Integer shards;
+
+    @Option(names = "--backlog-limit", paramLabel = "N", description = "Unsettled orders. Default: 5000000.")
+    private @Nullable String backlogLimit;
+
+    @Option(names = "--retry-budget", paramLabel = "TIME", description = "Until an order is stuck. Default: 15m.")
+    private @Nullable String retryBudget;
+
+    @Option(names = "--key-window", paramLabel = "TIME", description = "Idempotency keys' lifetime. Default: 24h.")
+    private @Nullable String keyWindow;
+
+    @Option(
+            names = DRILL,
+            paramLabel = "CUSTOMER",
+            description = "Payment's handler throws on this customer's orders. The next `up` does not keep this.")
+    private @Nullable String poisonCustomer;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        // A mistyped option must leave nothing behind, not even the folder.
+        cluster(ClusterFile.read(dir));
+        try (var _ = PidFile.hold(dir.resolve("up.lock"))) {
+            Optional<ClusterFile> stored = ClusterFile.read(dir);
+            LocalCluster cluster = cluster(stored);
+            PrintWriter out = spec.commandLine().getOut();
+            List<Member> started = cluster.up(out);
+            report(cluster, started, out);
+            stored.map(ClusterFile::settings).ifPresent(before -> reportStale(before, cluster, started, out));
+        }
+        return ExitCode.OK;
+    }
+
+    private LocalCluster cluster(Optional<ClusterFile> stored) throws IOException {
+        try {
+            ClusterPlan plan = stored.isPresent() ? revised(stored.get().settings()) : fresh();
+            var cluster = new LocalCluster(dir, plan, stored);
+            cluster.check();
+            return cluster;
+        } catch (IllegalArgumentException | ParameterException e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+        }
+    }
+
+    private ClusterPlan fresh() {
+        int count = requireNonNullElse(nodes, DEFAULT_NODES);
+        return new ClusterPlan(
+                count,
+                requireNonNullElse(port, DEFAULT_PORT),
+                requireNonNullElse(shards, count),
+                nodeOptions(Map.of()));
+    }
+
+    private ClusterPlan revised(ClusterPlan before) throws IOException {
+        if (nodes != null && nodes != before.nodes()) {
+            throw new Failure("the cluster in %s has %d nodes, and %s a cluster is not built yet. Use another --dir"
+                    .formatted(dir, before.nodes(), nodes > before.nodes() ? "growing" : "shrinking"));
+        }
+        if (shards != null && shards != before.shards()) {
+            throw new Failure("the data in %s is divided into %d shards, which can't be changed. Use another --dir"
+                    .formatted(dir, before.shards()));
+        }
+        if (port != null && port != before.port() && !DownCommand.running(dir).isEmpty()) {
+            throw new Failure("the cluster in %s is running on port %d. To move it, run `larkspur down` first"
+                    .formatted(dir, before.port()));
+        }
+        return new ClusterPlan(
+                before.nodes(),
+                requireNonNullElse(port, before.port()),
+                before.shards(),
+                nodeOptions(before.nodeOptions()));
+    }
+
+    private Map<String, String> nodeOptions(Map<String, String> stored) {
+        Map<String, String> options = new HashMap<>(stored);
+        options.compute("--backlog-limit", (_, old) -> backlogLimit == null ? old : backlogLimit);
+        options.compute("--retry-budget", (_, old) -> retryBudget == null ? old : retryBudget);
+        options.compute("--key-window", (_, old) -> keyWindow == null ? old : keyWindow);
+        options.compute(DRILL, (_, _) -> poisonCustomer);
+        return options;
+    }
+
+    private void report(LocalCluster cluster, List<Member> started, PrintWriter out) {
+        var table = new Table("PROCESS", "URL", "PID", "");
+        Stream.concat(cluster.nodes().stream(), cluster.simulators().stream())
+                .forEach(member -> table.add(
+                        member.name(),
+                        member.url(),
+                        member.process().map(process -> "" + process.pid()).orElse("-"),
+                        started.contains(member) ? "started" : "already running"));
+        table.print(out);
+        out.println("Orders are accepted. The keys are in " + ClusterFile.in(dir));
+    }
+
+    private void reportStale(ClusterPlan before, LocalCluster cluster, List<Member> started, PrintWriter out) {
+        String stale = cluster.nodes().stream()
+                .filter(node -> !started.contains(node))
+                .map(Member::name)
+                .collect(Collectors.joining(", "));
+        if (!stale.isEmpty() && !nodeOptions(before.nodeOptions()).equals(before.nodeOptions())) {
+            out.printf(
+                    "The new settings are stored. To apply them, restart %s: `larkspur down`, then this command again.%n",
+                    stale);
+        }
+    }
+}
