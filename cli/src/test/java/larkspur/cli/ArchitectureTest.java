@@ -1,0 +1,147 @@
+package larkspur.cli;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.conditions.ArchConditions.accessTargetWhere;
+import static com.tngtech.archunit.lang.conditions.ArchConditions.dependOnClassesThat;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import com.tngtech.archunit.lang.ArchCondition;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lines between modules. They are what lets the same code run in a deterministic simulation. */
+class ArchitectureTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .importPackages("larkspur");
+
+    private static final ArchCondition<JavaClass> USE_SOCKETS = usesClass(
+            "use sockets",
+            "java\\.net\\.(\\w*Socket|URL|InetAddress|http\\..*)|java\\.nio\\.channels\\..*|io\\.netty\\.(channel|bootstrap)\\..*");
+
+    private static final ArchCondition<JavaClass> USE_FILES = usesClass(
+                    "use files",
+                    "java\\.io\\.(File.*|RandomAccessFile)|java\\.nio\\.file\\..*|java\\.sql\\..*|org\\.rocksdb\\..*")
+            .or(usesMember(
+                    "use the process's surroundings", "java\\.lang\\.System\\.(in|out|err|getenv|getProperty|exit)"));
+
+    private static final ArchCondition<JavaClass> USE_THREADS = usesClass(
+                    "use threads",
+                    "java\\.lang\\.(Thread|Process.*)|java\\.util\\.(Timer|concurrent\\.(.*Executor.*|ForkJoin.*|locks\\..*))")
+            .or(usesMember("borrow threads", "java\\.util\\..*\\.(parallel\\w*|\\w+Async)"));
+
+    private static final ArchCondition<JavaClass> READ_THE_SYSTEM_CLOCK = usesMember(
+            "read the system clock",
+            "java\\.lang\\.System\\.(currentTimeMillis|nanoTime)|java\\.time\\.\\w+\\.(now|system\\w*)");
+
+    private static final ArchCondition<JavaClass> DRAW_AMBIENT_RANDOMNESS = usesClass(
+                    "make their own randomness", "java\\..*(\\.Random|SecureRandom|ThreadLocalRandom|SplittableRandom)")
+            .or(
+                    usesMember(
+                            "draw ambient randomness",
+                            "java\\.lang\\.Math\\.random|java\\.util\\.UUID\\.randomUUID|.*\\.RandomGenerator\\.(getDefault|of)"));
+
+    private static final ArchCondition<JavaClass> REACH_OUTSIDE =
+            USE_SOCKETS.or(USE_FILES).or(USE_THREADS).or(READ_THE_SYSTEM_CLOCK).or(DRAW_AMBIENT_RANDOMNESS);
+
+    private static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "rules", "step", "intake", "payment", "stock", "shipping"})
+    void businessRulesAreGivenAllThatTheyUse(String module) {
+        forbid(module, REACH_OUTSIDE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"saga", "api"})
+    void runtimeLeavesSocketsThreadsAndTimeToTheLoop(String module) {
+        forbid(module, USE_SOCKETS.or(USE_THREADS).or(READ_THE_SYSTEM_CLOCK));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"events", "step", "intake", "payment", "stock", "shipping"})
+    void noServiceIsImportedByAnother(String module) {
+        forbid(
+                module,
+                dependOnClassesThat(
+                        resideInAnyPackage(packages(SERVICES.stream().filter(other -> !other.equals(module))))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"saga", "rules", "replication", "storage"})
+    void machineryKnowsNothingOfOrders(String module) {
+        forbid(module, importAnythingBut("saga", "rules", "replication", "storage", "platform"));
+    }
+
+    /** A checker that shared the pipeline's code would share its mistakes. */
+    @ParameterizedTest
+    @ValueSource(strings = {"simulators", "load", "verify"})
+    void outsidersSeeThePipelineOnlyOverHttp(String module) {
+        forbid(module, importAnythingBut("simulators", "load", "verify", "platform", "transport"));
+    }
+
+    @Test
+    void everyKindOfReachIsNoticed() {
+        var offender = new ClassFileImporter().importClasses(Offender.class);
+
+        assertThat(List.of(USE_SOCKETS, USE_FILES, USE_THREADS, READ_THE_SYSTEM_CLOCK, DRAW_AMBIENT_RANDOMNESS))
+                .allMatch(kind -> noClasses().should(kind).evaluate(offender).hasViolation());
+    }
+
+    static final class Offender {
+        List<Object> reach() throws Exception {
+            Supplier<Instant> byReference = Instant::now;
+            return List.of(
+                    new java.net.Socket(),
+                    Files.size(Path.of("")),
+                    Thread.currentThread(),
+                    byReference,
+                    UUID.randomUUID());
+        }
+    }
+
+    private static void forbid(String module, ArchCondition<JavaClass> deed) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages(Stream.of(module)))
+                .should(deed)
+                .check(PRODUCT);
+    }
+
+    private static ArchCondition<JavaClass> importAnythingBut(String... modules) {
+        return dependOnClassesThat(
+                resideInAPackage("larkspur..").and(not(resideInAnyPackage(packages(Stream.of(modules))))));
+    }
+
+    private static ArchCondition<JavaClass> usesClass(String description, String names) {
+        return dependOnClassesThat(nameMatching(names)).as(description);
+    }
+
+    private static ArchCondition<JavaClass> usesMember(String description, String names) {
+        return accessTargetWhere(describe(
+                        description,
+                        access -> (access.getTargetOwner().getName() + "." + access.getName()).matches(names)))
+                .as(description);
+    }
+
+    private static String[] packages(Stream<String> modules) {
+        return modules.map(module -> "larkspur." + module + "..").toArray(String[]::new);
+    }
+}

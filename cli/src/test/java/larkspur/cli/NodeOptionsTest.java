@@ -1,0 +1,155 @@
+package larkspur.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import larkspur.node.NodeCommand;
+import larkspur.node.NodeSettings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import picocli.CommandLine.ParameterException;
+
+/** How flags, variables and a file become a node's settings. Nothing is started. */
+class NodeOptionsTest {
+    private static final String FILE = """
+            id=1
+            data-dir=/var/lib/larkspur
+            nodes=http://a:8080,http://b:8080,http://c:8080
+            payment-url=http://pay:9000
+            warehouse-url=http://house:9000
+            storefront-key=shop-${user.home}$$
+            operator-key=operator-secret
+            cluster-secret=cluster-secret
+            """;
+
+    @TempDir
+    Path dir;
+
+    @Test
+    void defaultsAreTheDocumentedOnes() throws IOException {
+        NodeSettings settings = settings(FILE, Map.of());
+
+        assertThat(settings.listen()).isEqualTo("127.0.0.1");
+        assertThat(settings.peers().get(1)).isEqualTo(InetSocketAddress.createUnresolved("b", 8180));
+        assertThat(settings.shards()).isEqualTo(3);
+        assertThat(settings.backlogLimit()).isEqualTo(5_000_000);
+        assertThat(settings.retryBudget()).isEqualTo(Duration.ofMinutes(15));
+        assertThat(settings.keyWindow()).isEqualTo(Duration.ofHours(24));
+        assertThat(settings.callTimeout()).isEqualTo(Duration.ofSeconds(10));
+        assertThat(settings.poisonCustomer()).isEmpty();
+    }
+
+    @Test
+    void aFlagBeatsAVariableWhichBeatsTheFile() throws IOException {
+        NodeSettings settings = settings(
+                FILE + "shards=4\nbacklog-limit=400\nretry-budget=4s\n",
+                Map.of("LARKSPUR_SHARDS", "5", "LARKSPUR_BACKLOG_LIMIT", "500"),
+                "--shards=6");
+
+        assertThat(settings.shards()).isEqualTo(6);
+        assertThat(settings.backlogLimit()).isEqualTo(500);
+        assertThat(settings.retryBudget()).isEqualTo(Duration.ofSeconds(4));
+    }
+
+    @Test
+    void aVariableCanNameTheFile() throws IOException {
+        Path file = Files.writeString(dir.resolve("node.properties"), FILE);
+
+        assertThat(parse(Map.of("LARKSPUR_CONFIG", file.toString()), "node")).isEqualTo(settings(FILE, Map.of()));
+    }
+
+    @Test
+    void secretsAreKeptAsTypedAndNeverShown() throws IOException {
+        NodeSettings settings = settings(FILE, Map.of());
+
+        assertThat(settings.storefrontKey()).isEqualTo("shop-${user.home}$$");
+        assertThat(settings.toString()).doesNotContain("shop-", "secret");
+    }
+
+    @Test
+    void servicesCanBeConfined() throws IOException {
+        assertThat(settings(FILE + "service-nodes=payment=0+1, stock=2\n", Map.of())
+                        .serviceNodes())
+                .isEqualTo(Map.of("payment", List.of(0, 1), "stock", List.of(2)));
+    }
+
+    static Stream<String> theFileAsPeopleSaveIt() {
+        return Stream.of(
+                "\uFEFF" + FILE,
+                FILE.replace("\n", "  \r\n"),
+                "# Node b\n\n" + FILE.replace("=", " = ").replace(",", ", "),
+                FILE.replaceAll("=(.*)", "=\"$1\""),
+                FILE.replace("data-dir", "LARKSPUR_DATA_DIR").replace("payment-url", "--payment-url"),
+                FILE + "id=1\ndir=./elsewhere\n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("theFileAsPeopleSaveIt")
+    void untidyFilesGiveTheSameSettings(String text) throws IOException {
+        assertThat(settings(text, Map.of())).isEqualTo(settings(FILE, Map.of()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            backlog-limt=5                     | no command has an option 'backlog-limt'
+            id=2                               | 'id' is given twice
+            listen=0.0.0.0 # everywhere        | the comment after 'listen'
+            retry-budget=soon                  | 'soon' is not a duration
+            retry-budget=0s                    | --retry-budget must be more than zero
+            shards=0                           | --shards must be 1 to 65536
+            backlog-limit=2                    | --backlog-limit must be at least 3
+            peers=a:1,b:1                      | --peers names 2 nodes but --nodes names 3
+            peers=a:8080,b:1,c:1               | a:8080 twice
+            peers=a,b,c                        | 'a' is not like
+            service-nodes=billing=0            | 'billing' is not one of
+            service-nodes=stock=3              | there is no node 3
+            """)
+    void aMistakeIsRefusedByName(String line, String message) {
+        assertThatThrownBy(() -> settings(FILE + line, Map.of()))
+                .isInstanceOf(ParameterException.class)
+                .hasMessageContaining(message);
+    }
+
+    @Test
+    void secretsHaveNoDefaultAndMustDiffer() {
+        assertThatThrownBy(() -> settings(FILE.replace("cluster-secret=cluster-secret", ""), Map.of()))
+                .hasMessageContaining("Missing required option: '--cluster-secret");
+        assertThatThrownBy(() -> settings(FILE, Map.of("LARKSPUR_STOREFRONT_KEY", "operator-secret")))
+                .hasMessageContaining("must differ");
+    }
+
+    @Test
+    void anUnreadableFileIsNamed() throws IOException {
+        Path file = Files.writeString(dir.resolve("wide"), FILE, UTF_16);
+
+        assertThatThrownBy(() -> parse(Map.of(), "node", "--config=" + file)).hasMessageContaining("wide is not UTF-8");
+        assertThatThrownBy(() -> parse(Map.of(), "node", "--config=" + dir.resolve("absent")))
+                .hasMessageContaining("absent does not exist");
+    }
+
+    private NodeSettings settings(String text, Map<String, String> environment, String... flags) throws IOException {
+        Path file = Files.writeString(dir.resolve("node.properties"), text);
+        return parse(
+                environment,
+                Stream.concat(Stream.of("node", "--config=" + file), Stream.of(flags))
+                        .toArray(String[]::new));
+    }
+
+    private static NodeSettings parse(Map<String, String> environment, String... arguments) {
+        var larkspur = Larkspur.commandLine(environment);
+        larkspur.parseArgs(arguments);
+        return larkspur.getSubcommands().get("node").<NodeCommand>getCommand().settings();
+    }
+}
