@@ -133,7 +133,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        throw new UnsupportedOperationException("this build has no node process to run " + settings());
+        NodeProcess.run(settings());
+        return 0;
     }
 
     /** The parsed options as settings, or a usage error that names the option at fault. */

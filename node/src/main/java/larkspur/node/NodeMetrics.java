@@ -1,0 +1,87 @@
+package larkspur.node;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import larkspur.api.Cluster;
+import larkspur.api.v1.NodeReport;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.Request;
+import larkspur.transport.NettyLoop;
+
+/** The gauges that alarms rest on. A shard's backlog is shown by the node that leads it, so sums over nodes are true. */
+final class NodeMetrics {
+    private static final Duration PERIOD = Duration.ofSeconds(2);
+    private static final Request READ_BACKLOG =
+            Request.newBuilder().setReadBacklog(true).build();
+
+    private record Series(String name, Tags tags) {}
+
+    private final NettyLoop loop;
+    private final Cluster cluster;
+    private final MeterRegistry registry;
+    private final Map<Series, Double> values = new HashMap<>();
+
+    NodeMetrics(NettyLoop loop, Cluster cluster, MeterRegistry registry) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.registry = registry;
+    }
+
+    void start() {
+        new JvmMemoryMetrics().bindTo(registry);
+        new ProcessorMetrics().bindTo(registry);
+        sample();
+    }
+
+    private void sample() {
+        set("loop.lag.seconds", Tags.empty(), loop.lagNanos() / 1e9);
+        cluster.report(cluster.self(), report -> report.ifPresent(this::show));
+        for (int shard = 0; shard < cluster.shards(); shard++) {
+            Tags tags = Tags.of("shard", Integer.toString(shard));
+            if (cluster.nodesOf(shard).getFirst() == cluster.self()) {
+                cluster.ask(shard, READ_BACKLOG, Duration.ZERO, outcome -> {
+                    if (outcome instanceof Cluster.Answered answered) {
+                        show(tags, answered.reply().getBacklog());
+                    }
+                });
+            } else if (values.containsKey(new Series("dead.letters", tags))) {
+                show(tags, Backlog.getDefaultInstance());
+            }
+        }
+        loop.schedule(PERIOD, this::sample);
+    }
+
+    private void show(NodeReport report) {
+        set("replicas.unready", Tags.empty(), (double) report.getReplicasList().stream()
+                .filter(replica -> !replica.getReady())
+                .count());
+        set("replicas.leaderless", Tags.empty(), (double) report.getReplicasList().stream()
+                .filter(replica -> !replica.hasLeader())
+                .count());
+        for (NodeReport.Gate gate : report.getGatesList()) {
+            Tags tags = Tags.of("provider", gate.getProvider());
+            set("gate.operations.down", tags, gate.getDownOperationsCount());
+            set("gate.calls.in.flight", tags, gate.getInFlight());
+        }
+    }
+
+    private void show(Tags shard, Backlog backlog) {
+        set("backlog.orders", shard.and("state", "moving"), (double) backlog.getMoving());
+        set("backlog.orders", shard.and("state", "stuck"), (double) backlog.getStuck());
+        set("backlog.orders", shard.and("state", "finishing"), (double) backlog.getFinishing());
+        set("backlog.limit", shard, (double) backlog.getLimit());
+        set("dead.letters", shard, (double) backlog.getDeadLetters());
+    }
+
+    private void set(String name, Tags tags, double value) {
+        Series series = new Series(name, tags);
+        if (values.put(series, value) == null) {
+            registry.gauge("larkspur." + name, tags, values, current -> current.getOrDefault(series, 0.0));
+        }
+    }
+}
