@@ -48,12 +48,4 @@
       <version>1.5.7-28</version>
     </dependency>
   </dependencies>
-  <build>
-    <resources>
-      <resource>
-        <directory>../workloads</directory>
-        <targetPath>larkspur/load/workloads</targetPath>
-      </resource>
-    </resources>
-  </build>
 </project>

@@ -45,9 +45,11 @@ record Sale(
         try {
             controls.prepare(visits, schedule);
         } catch (LoadException e) {
+            // Nothing was offered, so the checker must not take this for a load that was killed.
             controls.note(Event.Kind.FINISHED, "");
             throw e;
         }
+        Rehearsal.run(clients, visits, schedule.orders());
         connect();
 
         long start = clock.micros() + LEAD_MICROS;

@@ -20,7 +20,9 @@ import larkspur.load.v1.SeenOrder;
  */
 final class Settlement {
     private static final int READS_AT_ONCE_A_LOOP = 256;
-    private static final long PAUSE_MICROS = 250_000;
+    private static final long LEAST_PAUSE_MICROS = 250_000;
+    /** A cluster that is draining a backlog has better things to do than answer us. */
+    private static final int PAUSE_TO_READING = 4;
 
     /** @param sampled not every settled order's overhead was measured */
     record Result(long lastFinalMicros, boolean sampled) {}
@@ -102,12 +104,14 @@ final class Settlement {
     private void await(List<Order> orders) {
         List<Order> open = orders.stream().filter(order -> !order.isFinal).toList();
         while (!open.isEmpty() && !gaveUp && !stop.requested()) {
-            boolean last = clock.micros() >= deadlineMicros;
+            long began = clock.micros();
             read(open);
             open = open.stream()
                     .filter(order -> !order.isFinal && (awaitsStuck || !order.status.equals("stuck")))
                     .toList();
-            if (last || open.isEmpty() || !stop.sleep(PAUSE_MICROS)) {
+            long now = clock.micros();
+            long pause = Math.min(Math.max(LEAST_PAUSE_MICROS, PAUSE_TO_READING * (now - began)), deadlineMicros - now);
+            if (began >= deadlineMicros || open.isEmpty() || !stop.sleep(pause)) {
                 return;
             }
         }

@@ -2,6 +2,7 @@ package larkspur.load;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
@@ -59,7 +60,8 @@ final class Shoppers {
             }
             if (open < MOST_OPEN) {
                 caller.meter().offered(due, caller.clock().micros());
-                new Shopper(visits.draw(nextOrder)).arrive(due);
+                Visit visit = visits.draw(nextOrder);
+                new Shopper(visit.customer(), visit.looks()).arrive(visit, due);
             } else {
                 caller.meter().skipped();
             }
@@ -86,18 +88,21 @@ final class Shoppers {
         });
     }
 
+    /** Lives for seconds, so it doesn't keep the basket, which the collector would copy in every pause. */
     private final class Shopper {
-        private final Visit visit;
+        private final String customer;
+        private final List<Visit.Look> looks;
         private int sendsLeft;
         private Outcome best = Outcome.ERROR;
         private String cause = "";
 
-        Shopper(Visit visit) {
-            this.visit = visit;
-            this.sendsLeft = visit.duplicateAfter().isPresent() ? 2 : 1;
+        Shopper(String customer, List<Visit.Look> looks) {
+            this.customer = customer;
+            this.looks = looks;
         }
 
-        void arrive(long due) {
+        void arrive(Visit visit, long due) {
+            sendsLeft = visit.duplicateAfter().isPresent() ? 2 : 1;
             call(request(due).setPlace(visit.place()), false, this::onPlaced);
             visit.duplicateAfter()
                     .ifPresent(delay -> after(
@@ -126,7 +131,7 @@ final class Shoppers {
             if (best == Outcome.SUCCEEDED) {
                 String id = answer.getOrders(0).getId();
                 long accepted = answer.getAnsweredMicros();
-                for (Visit.Look look : visit.looks()) {
+                for (Visit.Look look : looks) {
                     after(
                             look.after(),
                             () -> look(look, id, accepted + look.after().toNanos() / 1_000));
@@ -161,12 +166,12 @@ final class Shoppers {
         }
 
         private Exchange.Builder request(long due) {
-            return Exchange.newBuilder().setCustomer(visit.customer()).setDueMicros(due);
+            return Exchange.newBuilder().setCustomer(customer).setDueMicros(due);
         }
 
         private void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> then) {
             open++;
-            String owner = caller.routes().owner(visit.customer());
+            String owner = caller.routes().owner(customer);
             caller.call(request, throughOtherNode ? caller.routes().otherThan(owner) : owner, answer -> {
                 caller.meter().ended(answer);
                 then.accept(answer);

@@ -74,6 +74,9 @@ final class WorkloadFile {
 
     private static ObjectNode inherit(String nameOrFile) throws IOException {
         Field file = new Field("", JSON.readTree(bytes(nameOrFile)));
+        if (!file.present()) {
+            throw file.refusal("is empty");
+        }
         ObjectNode own = (ObjectNode) file.object();
         Field version = file.get("version");
         if (version.present() && version.json().asDouble(0) != VERSION) {
