@@ -1,0 +1,192 @@
+package larkspur.saga;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.StringValue;
+import com.google.protobuf.UInt64Value;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import larkspur.replication.StoreId;
+import larkspur.rules.UnreadableException;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedNetwork.Conditions;
+import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The runtime on real Raft groups. The source and the sink have nodes of their own, and the client's node has no store. */
+class SagaTest {
+    private static final List<Integer> SOURCE_NODES = List.of(0, 1, 2);
+    private static final List<Integer> SINK_NODES = List.of(3, 4, 5);
+    private static final int CLIENT = 6;
+    private static final Placement APART = new Placement() {
+        @Override
+        public int shards() {
+            return 1;
+        }
+
+        @Override
+        public List<Integer> nodesOf(StoreId store) {
+            return store.service().equals("source") ? SOURCE_NODES : SINK_NODES;
+        }
+    };
+
+    private final Counters source = new Counters(true);
+    private final Counters sink = new Counters(false);
+    private final Map<Counters, Requests<StringValue, UInt64Value>> client = new HashMap<>();
+    private final List<Long> acknowledged = new ArrayList<>();
+    private Simulation simulation;
+    private SimulatedCluster cluster;
+    private boolean overloaded;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void everyEventIsTakenOnceAndInOrderWhateverFails(long seed) {
+        start(seed);
+        RandomGenerator random = simulation.newRandom();
+        simulation.network().set(Conditions.ROUGH);
+        for (int round = 0; round < 8; round++) {
+            int victim = random.nextInt(CLIENT);
+            emitFor(100);
+            switch (random.nextInt(3)) {
+                case 0 -> cluster.losePower(victim);
+                case 1 -> cluster.process(victim).pause();
+                default -> simulation.network().isolate(victim);
+            }
+            emitFor(250);
+            simulation.network().heal();
+            if (cluster.process(victim).isAlive()) {
+                cluster.process(victim).resume();
+            } else {
+                cluster.start(victim);
+            }
+        }
+        simulation.network().set(Conditions.CALM);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        long emitted = ask(source, "emitted");
+        assertThat(acknowledged).hasSizeGreaterThan(500).doesNotHaveDuplicates().allMatch(number -> number <= emitted);
+        assertThat(ask(sink, "taken")).isEqualTo(emitted);
+        assertThat(ask(sink, "out of order")).isZero();
+        assertThat(ask(source, "outbox rows")).isZero();
+    }
+
+    @Test
+    void anOutboxKeepsWhatItsSubscriberHasNotCommittedAndRepeatsOnlyAWindow() {
+        start(1);
+        SINK_NODES.forEach(cluster::kill);
+        emitFor(2000);
+        cluster.losePower(0);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(ask(source, "outbox rows")).isGreaterThan(1000);
+
+        List<Long> handled = new ArrayList<>();
+        sink.bug = handled::add;
+        SINK_NODES.forEach(cluster::start);
+        simulation.runUntil(() -> handled.size() > 500, Duration.ofSeconds(20));
+        cluster.losePower(3);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(ask(sink, "taken")).isEqualTo(2000);
+        assertThat(handled.size() - 2000).isBetween(1, (512 << 10) / Counters.PAYLOAD_BYTES + 1);
+        assertThat(ask(source, "outbox rows")).isZero();
+    }
+
+    @Test
+    void poisonIsParkedAloneWithoutItsWritesAndCanBeReplayed() {
+        start(1);
+        List<Long> tries = new ArrayList<>();
+        sink.bug = number -> {
+            if (number == 7 || number == 9) {
+                tries.add(number);
+                throw number == 7 ? new IllegalStateException("a bug") : new UnreadableException("garbled");
+            }
+        };
+        emitFor(20);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(ask(sink, "taken")).isEqualTo(18);
+        assertThat(ask(sink, "parked")).isOne();
+        cluster.losePower(3);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(ask(sink, "parked")).isEqualTo(2);
+        assertThat(tries).containsExactly(7L, 9L, 7L, 7L);
+        assertThat(ask(sink, "sum")).isEqualTo(210 - 7 - 9);
+
+        sink.bug = _ -> {};
+        ask(sink, "replay");
+        ask(sink, "replay");
+        assertThat(ask(sink, "sum")).isEqualTo(210);
+    }
+
+    @Test
+    void aWaitingRequestFollowsTheLeaderAndWakesOnAChange() {
+        start(1);
+        List<Object> answers = new ArrayList<>();
+        client.get(sink).ask(0, StringValue.of("taken"), Duration.ofSeconds(8), answers::add, answers::add);
+        cluster.losePower(3);
+        simulation.runFor(Duration.ofSeconds(4));
+        assertThat(answers).isEmpty();
+        emitFor(1);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(answers).containsExactly(UInt64Value.of(1));
+    }
+
+    @Test
+    void overloadTurnsAwayOnlyNewWork() {
+        start(1);
+        overloaded = true;
+        List<Object> answers = new ArrayList<>();
+        client.get(source).ask(0, StringValue.of("emit"), Duration.ZERO, answers::add, answers::add);
+        assertThat(ask(source, "emitted")).isZero();
+        assertThat(answers).containsExactly(Requests.Failure.OVERLOADED);
+    }
+
+    private void start(long seed) {
+        simulation = new Simulation(seed);
+        cluster = new SimulatedCluster(simulation, (process, stores) -> {
+            Surroundings world = new Surroundings(
+                    process.node(),
+                    process.loop(),
+                    process.ticker(),
+                    process.network(),
+                    InstantSource.fixed(Instant.EPOCH),
+                    simulation.newRandom());
+            Saga saga = new Saga(world, stores, APART, List.of(Participant.of(source), Participant.of(sink)));
+            for (Counters service : List.of(source, sink)) {
+                var requests = saga.requestsTo(service, () -> overloaded);
+                if (process.node() == CLIENT) {
+                    client.put(service, requests);
+                }
+            }
+            saga.start();
+        });
+        IntStream.rangeClosed(0, CLIENT).forEach(cluster::start);
+        simulation.runFor(Duration.ofSeconds(5));
+    }
+
+    private void emitFor(int count) {
+        for (int i = 0; i < count; i++) {
+            client.get(source)
+                    .ask(0, StringValue.of("emit"), Duration.ZERO, n -> acknowledged.add(n.getValue()), _ -> {});
+            simulation.runFor(Duration.ofMillis(5));
+            client.get(source).ask(0, StringValue.of("noise"), Duration.ZERO, _ -> {}, _ -> {});
+            simulation.runFor(Duration.ofMillis(5));
+        }
+    }
+
+    private long ask(Counters service, String word) {
+        List<Object> answers = new ArrayList<>();
+        client.get(service).ask(0, StringValue.of(word), Duration.ZERO, answers::add, answers::add);
+        simulation.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(5));
+        assertThat(answers.getFirst()).isInstanceOf(UInt64Value.class);
+        return ((UInt64Value) answers.getFirst()).getValue();
+    }
+}
