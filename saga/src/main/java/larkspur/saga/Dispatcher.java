@@ -163,7 +163,9 @@ final class Dispatcher {
             if (permit == null) {
                 return;
             }
-            Map.Entry<Place, Task> next = Objects.requireNonNull(queue.peek());
+            // The oldest may be failing by themselves, so a newer order makes the better probe.
+            boolean probe = queue.lane() == Lane.FIRST && operation.circuit().isDown();
+            Map.Entry<Place, Task> next = Objects.requireNonNull(probe ? queue.peekLast() : queue.peek());
             queue.take(next.getKey());
             queue.update(
                     next.getKey(),

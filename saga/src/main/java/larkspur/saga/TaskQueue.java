@@ -73,6 +73,11 @@ final class TaskQueue {
         return head.firstEntry();
     }
 
+    /** The last of those in memory. */
+    Map.@Nullable Entry<Place, Task> peekLast() {
+        return peek() == null ? null : head.lastEntry();
+    }
+
     /** Those near the front that pass the test. */
     List<Map.Entry<Place, Task>> waiting(Predicate<Task> test, int limit) {
         List<Map.Entry<Place, Task>> found = new ArrayList<>();
