@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -21,6 +22,7 @@ final class JsonInput {
     static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
     private static final int MAX_TEXT_CHARACTERS = 255;
+    private static final Pattern ADVICE_TO_PROGRAMMERS = Pattern.compile("(: enable `|\\? \\(not recognized as).*");
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** The fields of an object, the required ones first. */
@@ -63,7 +65,8 @@ final class JsonInput {
         } catch (JacksonException e) {
             TokenStreamLocation at = e.getLocation();
             String where = at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-            throw Problem.invalid("body", "is not valid JSON" + where + ": " + Problem.echo(e.getOriginalMessage()));
+            String cause = ADVICE_TO_PROGRAMMERS.matcher(e.getOriginalMessage()).replaceFirst("");
+            throw Problem.invalid("body", "is not valid JSON" + where + ": " + Problem.echo(cause));
         }
     }
 

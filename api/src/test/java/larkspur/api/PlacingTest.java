@@ -82,6 +82,7 @@ class PlacingTest {
             "quantity": 2,        | "qty": {"a": 2},                  | lines[0].qty        | not a known field
             1999                  | 19.99                             | lines[0].unit_price | without a point
             1999                  | 20.00                             | lines[0].unit_price | without a point
+            1999                  | NaN                               | body                | token 'NaN'.
             1999                  | -1                                | lines[0].unit_price | from 0 to
             1999                  | 99999999999999999999999           | lines[0].unit_price | from 0 to
             1999                  | 4503599627370496                  | lines               | total
