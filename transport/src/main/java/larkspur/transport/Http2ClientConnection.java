@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -21,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Http2ClientConnection extends Http2Endpoint {
     private static final int MAX_RESPONSE_BYTES = 16 << 20;
+    private static final int MAX_BLOCKED_BYTES = 256 << 10;
     private static final int PING_AFTER_SECONDS = 2;
     private static final int DEAD_AFTER_SECONDS = 6;
     private static final InDoubt TIMED_OUT = new InDoubt("timed out");
@@ -33,6 +33,9 @@ final class Http2ClientConnection extends Http2Endpoint {
     private boolean retired;
     private int lastStreamOfServer = Integer.MAX_VALUE;
     private int silentSeconds;
+    /** Bodies in the flow controller, which the channel's writability doesn't count. */
+    private int blockedBytes;
+
     private String closeCause = "the connection closed";
 
     Http2ClientConnection(Http2Client client, Channel channel) {
@@ -40,9 +43,7 @@ final class Http2ClientConnection extends Http2Endpoint {
         this.client = client;
         this.channel = channel;
         this.outflow = new Outflow(client.loop, channel, () -> client.fill(this));
-        Events events = new Events();
-        decoder().frameListener(events);
-        connection().addListener(events);
+        new Events().install();
     }
 
     void open() {
@@ -58,7 +59,10 @@ final class Http2ClientConnection extends Http2Endpoint {
 
     /** Nothing starts before the server's settings, which show that it speaks HTTP/2 and how many streams it takes. */
     boolean hasRoom() {
-        return ready && channel.isWritable() && connection().local().canOpenStream();
+        return ready
+                && blockedBytes < MAX_BLOCKED_BYTES
+                && channel.isWritable()
+                && connection().local().canOpenStream();
     }
 
     void start(Call call) {
@@ -84,10 +88,23 @@ final class Http2ClientConnection extends Http2Endpoint {
         stream.setProperty(callKey, call);
         call.writtenUpTo = outflow.writtenBytes();
         if (hasBody) {
-            writeBody(call.streamId, request.body()).addListener(_ -> call.writtenUpTo = outflow.writtenBytes());
+            startBody(call);
         }
         if (call.streamId >= client.lastStreamId) {
             retire();
+        }
+    }
+
+    private void startBody(Call call) {
+        byte[] body = call.request.body();
+        blockedBytes += body.length;
+        writeBody(call.streamId, body).addListener(_ -> {
+            call.writtenUpTo = outflow.writtenBytes();
+            blockedBytes -= body.length;
+            client.wake();
+        });
+        if (blockedBytes >= MAX_BLOCKED_BYTES) {
+            flush(context());
         }
     }
 
@@ -155,7 +172,7 @@ final class Http2ClientConnection extends Http2Endpoint {
         }
     }
 
-    private final class Events extends Http2EventAdapter {
+    private final class Events extends Listener {
         @Override
         public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
             ready = true;
@@ -163,16 +180,7 @@ final class Http2ClientConnection extends Http2Endpoint {
         }
 
         @Override
-        public void onHeadersRead(
-                ChannelHandlerContext ctx,
-                int streamId,
-                Http2Headers head,
-                int dependency,
-                short weight,
-                boolean exclusive,
-                int padding,
-                boolean last) {
-            Http2Stream stream = connection().stream(streamId);
+        void onHead(Http2Stream stream, Http2Headers head, boolean last) {
             Call call = stream.getProperty(callKey);
             if (call != null && call.status < 200) {
                 call.status = head.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
@@ -184,8 +192,7 @@ final class Http2ClientConnection extends Http2Endpoint {
         }
 
         @Override
-        public int onDataRead(ChannelHandlerContext ctx, int streamId, ByteBuf data, int padding, boolean last) {
-            Http2Stream stream = connection().stream(streamId);
+        void onBody(Http2Stream stream, ByteBuf data, boolean last) {
             Call call = stream.getProperty(callKey);
             if (call != null) {
                 call.body.append(data);
@@ -195,7 +202,6 @@ final class Http2ClientConnection extends Http2Endpoint {
                     answered(stream, call);
                 }
             }
-            return data.readableBytes() + padding;
         }
 
         private void answered(Http2Stream stream, Call call) {

@@ -15,9 +15,11 @@ import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
 import java.util.List;
 import java.util.Objects;
@@ -109,5 +111,36 @@ abstract class Http2Endpoint extends Http2ConnectionHandler {
 
     final void reset(int streamId) {
         resetStream(context(), streamId, Http2Error.CANCEL.code(), context().newPromise());
+    }
+
+    /** Hears a connection's frames and the closing of its streams. Priorities are ignored. */
+    abstract class Listener extends Http2EventAdapter {
+        abstract void onHead(Http2Stream stream, Http2Headers head, boolean last);
+
+        abstract void onBody(Http2Stream stream, ByteBuf piece, boolean last);
+
+        final void install() {
+            decoder().frameListener(this);
+            connection().addListener(this);
+        }
+
+        @Override
+        public final void onHeadersRead(
+                ChannelHandlerContext ctx,
+                int streamId,
+                Http2Headers head,
+                int dependency,
+                short weight,
+                boolean exclusive,
+                int padding,
+                boolean last) {
+            onHead(connection().stream(streamId), head, last);
+        }
+
+        @Override
+        public final int onDataRead(ChannelHandlerContext ctx, int streamId, ByteBuf data, int padding, boolean last) {
+            onBody(connection().stream(streamId), data, last);
+            return data.readableBytes() + padding;
+        }
     }
 }

@@ -12,7 +12,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Connection;
-import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
@@ -35,9 +34,7 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         super(true);
         this.caller = caller;
         this.upgradeRequest = upgradeRequest;
-        Events events = new Events();
-        decoder().frameListener(events);
-        connection().addListener(events);
+        new Events().install();
     }
 
     @Override
@@ -68,7 +65,7 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         return upgradeRequest != null || connection().numActiveStreams() == 0;
     }
 
-    private final class Events extends Http2EventAdapter {
+    private final class Events extends Listener {
         @Override
         public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
             HttpRequest request = upgradeRequest;
@@ -82,16 +79,7 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         }
 
         @Override
-        public void onHeadersRead(
-                ChannelHandlerContext ctx,
-                int streamId,
-                Http2Headers head,
-                int dependency,
-                short weight,
-                boolean exclusive,
-                int padding,
-                boolean last) {
-            Http2Stream stream = connection().stream(streamId);
+        void onHead(Http2Stream stream, Http2Headers head, boolean last) {
             StreamExchange exchange = stream.getProperty(exchangeKey);
             if (exchange == null) {
                 exchange = begin(stream, head, last);
@@ -119,12 +107,11 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         }
 
         @Override
-        public int onDataRead(ChannelHandlerContext ctx, int streamId, ByteBuf data, int padding, boolean last) {
-            StreamExchange exchange = connection().stream(streamId).getProperty(exchangeKey);
+        void onBody(Http2Stream stream, ByteBuf data, boolean last) {
+            StreamExchange exchange = stream.getProperty(exchangeKey);
             if (exchange != null) {
                 exchange.read(data, last);
             }
-            return data.readableBytes() + padding;
         }
 
         @Override

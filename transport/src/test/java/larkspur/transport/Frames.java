@@ -15,6 +15,8 @@ final class Frames {
     static final int RST_STREAM = 3;
     static final int SETTINGS = 4;
     static final int GOAWAY = 7;
+    static final int WINDOW_UPDATE = 8;
+    static final int HEAD_ONLY = 4;
     static final int WHOLE_REQUEST = 5;
     // Entries of HPACK's static table.
     static final byte[] GET_ROOT = {(byte) 0x82, (byte) 0x86, (byte) 0x84};

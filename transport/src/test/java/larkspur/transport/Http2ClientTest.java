@@ -180,6 +180,27 @@ class Http2ClientTest {
     }
 
     @Test
+    void dropsTheConnectionRatherThanSendATimedOutRequestLate() throws IOException {
+        HttpRequest large = HttpRequest.post("/", Headers.NONE, new byte[60_000]);
+        try (ServerSocket listener = Rig.listen()) {
+            HttpClient client = new Http2Client(rig.loop, Rig.url(listener.getLocalPort()), Rig.PATIENCE, 99_999);
+            var patient = send(client, GET);
+            try (Socket socket = listener.accept()) {
+                Frames server = Frames.greet(socket, 10_000);
+                server.write(Frames.WINDOW_UPDATE, 0, 0, Frames.ints(1 << 30));
+                server.await(Frames.HEADERS);
+                var results = IntStream.range(0, 1000)
+                        .mapToObj(_ -> rig.send(client, large, Duration.ofSeconds(2)))
+                        .toList();
+
+                assertThat(patient.join()).isEqualTo(new InDoubt("the server is not reading"));
+                assertThat(results.getFirst().join()).isInstanceOf(InDoubt.class);
+                assertThat(results.getLast().join()).isInstanceOf(NotSent.class);
+            }
+        }
+    }
+
+    @Test
     void movesOnWhenStreamIdsRunOut() {
         HttpClient client = new Http2Client(rig.loop, Rig.url(rig.serve(Rig::echo)), Duration.ofSeconds(1), 21);
         var results = IntStream.range(0, 50).mapToObj(_ -> send(client, GET)).toList();

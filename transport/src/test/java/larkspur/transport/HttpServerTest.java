@@ -143,6 +143,29 @@ class HttpServerTest {
     }
 
     @Test
+    void cutsOffAStreamThatNeverEndsAndACallerWhoNeverReads() throws IOException {
+        CompletableFuture<Void> abandoned = new CompletableFuture<>();
+        HttpHandler endless = exchange -> {
+            exchange.onAbandoned(() -> abandoned.complete(null));
+            exchange.stream(
+                    200, Headers.NONE, Stream.generate(() -> new byte[1024]).iterator());
+        };
+        HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, 100, endless, Duration.ofMillis(20));
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            Frames frames = new Frames(socket);
+            frames.writePreface();
+            frames.write(Frames.HEADERS, Frames.HEAD_ONLY, 1, Frames.GET_ROOT);
+            assertThat(frames.await(Frames.HEADERS)).isOne();
+            assertThat(frames.await(Frames.RST_STREAM)).isOne();
+            assertThat(abandoned).isNotDone();
+
+            frames.write(Frames.HEADERS, Frames.WHOLE_REQUEST, 3, Frames.GET_ROOT);
+            frames.flush();
+            assertThat(abandoned).succeedsWithin(Rig.PATIENCE);
+        }
+    }
+
+    @Test
     void closesACallerWhoseAnswersPileUp() throws Exception {
         HttpResponse large = HttpResponse.of(200, "text/plain", new byte[1 << 20]);
         CompletableFuture<Void> closed = new CompletableFuture<>();
