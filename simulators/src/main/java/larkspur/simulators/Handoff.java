@@ -12,20 +12,22 @@ import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 
 /**
- * Lets HTTP and parsing have one core and a simulator's logic another, since one can't carry a sale. The chunks of a streamed answer are
+ * Gives HTTP, parsing and a simulator's logic a core each, since one can't carry a sale. The chunks of a streamed answer are
  * read on the sockets' loop.
  */
 final class Handoff implements HttpHandler {
     private static final int MOST_WAITING = 50_000;
 
     private final Simulator simulator;
+    private final Lane toParser;
     private final Lane toLogic;
     private final Lane toSockets;
     private final AtomicInteger waiting = new AtomicInteger();
 
-    Handoff(Loop sockets, Loop logic, Simulator simulator) {
+    Handoff(Loop sockets, Loop parser, Loop logic, Simulator simulator) {
         this.simulator = simulator;
-        this.toLogic = new Lane(sockets, logic);
+        this.toParser = new Lane(sockets, parser);
+        this.toLogic = new Lane(parser, logic);
         this.toSockets = new Lane(logic, sockets);
     }
 
@@ -36,10 +38,13 @@ final class Handoff implements HttpHandler {
             return;
         }
         waiting.incrementAndGet();
-        Runnable rest = simulator.prepare(new Remote(exchange));
-        toLogic.send(() -> {
-            waiting.decrementAndGet();
-            rest.run();
+        Remote remote = new Remote(exchange);
+        toParser.send(() -> {
+            Runnable rest = simulator.prepare(remote);
+            toLogic.send(() -> {
+                waiting.decrementAndGet();
+                rest.run();
+            });
         });
     }
 
@@ -100,7 +105,7 @@ final class Handoff implements HttpHandler {
 
         @Override
         public void onAbandoned(Runnable task) {
-            toSockets.send(() -> exchange.onAbandoned(() -> toLogic.send(task)));
+            toSockets.send(() -> exchange.onAbandoned(() -> toParser.send(() -> toLogic.send(task))));
         }
 
         @Override

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
@@ -18,14 +19,12 @@ public final class SimulatorServer implements AutoCloseable {
     /** Answers that fall due within this time share a packet, which saves the pipeline more than it saves us. */
     private static final Duration FLUSH_GAP = Duration.ofMillis(2);
 
-    private final NettyLoop sockets;
-    private final NettyLoop logic;
+    private final List<NettyLoop> loops;
     private final RocksStore store;
     private final HttpServer http;
 
-    private SimulatorServer(NettyLoop sockets, NettyLoop logic, RocksStore store, HttpServer http) {
-        this.sockets = sockets;
-        this.logic = logic;
+    private SimulatorServer(List<NettyLoop> loops, RocksStore store, HttpServer http) {
+        this.loops = loops;
         this.store = store;
         this.http = http;
     }
@@ -35,16 +34,17 @@ public final class SimulatorServer implements AutoCloseable {
             Provider provider, Path dataDir, InetSocketAddress address, RandomGenerator random) throws IOException {
         NettyLoop sockets = new NettyLoop("http", FLUSH_GAP);
         NettyLoop logic = new NettyLoop(provider.toString());
+        NettyLoop parser = new NettyLoop("parser");
+        List<NettyLoop> loops = List.of(sockets, parser, logic);
         RocksStore store = null;
         try {
             store = new RocksStore(dataDir, logic);
             Simulator simulator = new Simulator(provider, store, logic, InstantSource.system(), random);
             HttpServer http =
-                    HttpServer.start(sockets, address, MOST_BODY_BYTES, new Handoff(sockets, logic, simulator));
-            return new SimulatorServer(sockets, logic, store, http);
+                    HttpServer.start(sockets, address, MOST_BODY_BYTES, new Handoff(sockets, parser, logic, simulator));
+            return new SimulatorServer(loops, store, http);
         } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
-            sockets.close();
-            logic.close();
+            loops.forEach(NettyLoop::close);
             if (store != null) {
                 store.close();
             }
@@ -60,8 +60,7 @@ public final class SimulatorServer implements AutoCloseable {
     @Override
     public void close() {
         http.close();
-        sockets.close();
-        logic.close();
+        loops.forEach(NettyLoop::close);
         store.close();
     }
 }
