@@ -49,16 +49,7 @@ public record Verifier(
         }
         try (Gatherer gatherer = new Gatherer(target, histories)) {
             Terms terms = terms(gatherer, histories);
-            Judge judge = new Judge(terms);
-            gatherer.gather(patience, allowStuck, progress, customers -> {
-                Judge ofSlice = new Judge(terms);
-                customers.forEach(ofSlice::judge);
-                synchronized (judge) {
-                    judge.add(ofSlice);
-                }
-            });
-            gatherer.collapses().forEach(judge::judgeProvider);
-
+            Judge judge = gatherer.judge(terms, patience, progress);
             Findings findings = judge.conclude();
             if (findings.checked(Promise.P17) == 0) {
                 throw new IOException("The histories in " + target.historyDir() + " hold no orders to check");

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import larkspur.load.Target;
 import larkspur.load.history.History;
 import larkspur.load.v1.Exchange;
+import larkspur.verify.checks.Judge;
+import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.StockSetting;
@@ -33,7 +35,7 @@ import tools.jackson.databind.JsonNode;
 public final class Gatherer implements AutoCloseable {
     private static final long HISTORY_BYTES_A_SLICE = 4 << 20;
     private static final long CALLS_A_SLICE = 40_000;
-    private static final long HEAP_BYTES_A_WORKER = 256 << 20;
+    private static final long HEAP_BYTES_A_WORKER = 128 << 20;
     private static final int MOST_WORKERS = 16;
     private static final int MOST_SLICES = 8_192;
     private static final int REQUESTS_AT_ONCE = 2_048;
@@ -71,24 +73,17 @@ public final class Gatherer implements AutoCloseable {
         return warehouse.stock();
     }
 
-    /** How often each provider has collapsed. */
-    public Map<String, Long> collapses() throws IOException, InterruptedException {
-        return Map.of("payment", payment.stat("collapses"), "warehouse", warehouse.stat("collapses"));
-    }
-
     /** Orders that only calls without a customer or an effect name, such as look-ups. They can't be read. */
     public long untraced() {
         return untraced.get();
     }
 
     /**
-     * Hands over every customer that a history or a ledger names, a slice at a time and from several threads at once.
+     * Judges every customer that a history or a ledger names.
      *
      * @param wait how long orders may take to come to rest
      */
-    public void gather(
-            Duration wait, boolean allowStuck, Consumer<String> progress, Consumer<List<CustomerEvidence>> each)
-            throws IOException, InterruptedException {
+    public Judge judge(Terms terms, Duration wait, Consumer<String> progress) throws IOException, InterruptedException {
         int slices = slices();
         Spill<Exchange> history =
                 new Spill<>(scratch.resolve("history"), slices, Exchange.parser(), Exchange::getCustomer);
@@ -96,7 +91,7 @@ public final class Gatherer implements AutoCloseable {
         Spill<Call> byOrder = new Spill<>(scratch.resolve("orders"), slices, Call.parser(), Call::getOrder);
         Spill<Dossier> byCustomer =
                 new Spill<>(scratch.resolve("customers"), slices, Dossier.parser(), Dossier::getCustomer);
-        Patience patience = new Patience(wait, allowStuck);
+        Patience patience = new Patience(wait, terms.allowStuck());
 
         progress.accept("Sorting the histories");
         Parallel.times(History.PARTITIONS, workers, partition -> {
@@ -109,23 +104,37 @@ public final class Gatherer implements AutoCloseable {
         Audit auditor = new Audit(storefront, patience, REQUESTS_AT_ONCE / workers, audit::add);
         Parallel.times(slices, workers, slice -> {
             Map<String, Set<String>> ids = new HashMap<>();
-            history.read(slice).forEach((customer, exchanges) -> ids.put(customer, Audit.idsIn(exchanges)));
+            Slice<Exchange> recorded = history.read(slice);
+            for (String customer : recorded.keys()) {
+                ids.put(customer, Audit.idsIn(recorded.get(customer)));
+            }
             auditor.run(ids);
             ids.forEach((customer, orders) -> orders.forEach(order -> byOrder.add(claim(customer, order))));
         });
 
         progress.accept("Taking the ledgers");
         Parallel.each(List.of(payment, warehouse), 2, ledger -> ledger.readAll(workers, byOrder::add));
-        Parallel.times(
-                slices, workers, slice -> byOrder.take(slice).values().forEach(lines -> file(lines, byCustomer)));
+        Parallel.times(slices, workers, slice -> {
+            Slice<Call> lines = byOrder.take(slice);
+            for (String order : lines.keys()) {
+                file(lines.get(order), byCustomer);
+            }
+        });
 
         progress.accept("Checking");
         patience.keepSomeForTheLedgers();
         FollowUp followUp = new FollowUp(storefront, List.of(payment, warehouse), patience);
-        Parallel.times(
-                slices,
-                workers,
-                slice -> each.accept(join(history.take(slice), audit.take(slice), byCustomer.take(slice), followUp)));
+        Judge all = new Judge(terms);
+        Parallel.times(slices, workers, slice -> {
+            Judge judge = new Judge(terms);
+            join(history.take(slice), audit.take(slice), byCustomer.take(slice), followUp, judge::judge);
+            synchronized (all) {
+                all.add(judge);
+            }
+        });
+        all.judgeProvider("payment", payment.stat("collapses"));
+        all.judgeProvider("warehouse", warehouse.stat("collapses"));
+        return all;
     }
 
     @Override
@@ -180,38 +189,38 @@ public final class Gatherer implements AutoCloseable {
                 Dossier.newBuilder().setCustomer(owner).addAllCalls(calls).build()));
     }
 
-    private List<CustomerEvidence> join(
-            Map<String, List<Exchange>> history,
-            Map<String, List<Exchange>> audit,
-            Map<String, List<Dossier>> dossiers,
-            FollowUp followUp)
+    private void join(
+            Slice<Exchange> history,
+            Slice<Exchange> audit,
+            Slice<Dossier> dossiers,
+            FollowUp followUp,
+            Consumer<CustomerEvidence> each)
             throws IOException {
-        Set<String> customers = new HashSet<>(history.keySet());
-        customers.addAll(dossiers.keySet());
-        List<CustomerEvidence> whole = new ArrayList<>();
+        Set<String> customers = new HashSet<>(history.keys());
+        customers.addAll(dossiers.keys());
         List<CustomerEvidence> owed = new ArrayList<>();
         for (String customer : customers) {
             CustomerEvidence evidence = CustomerEvidence.of(
-                    customer,
-                    history.getOrDefault(customer, List.of()),
-                    audit.getOrDefault(customer, List.of()),
-                    callsIn(dossiers.getOrDefault(customer, List.of())));
-            (evidence.orders().stream().anyMatch(FollowUp::isOwed) ? owed : whole).add(evidence);
+                    customer, history.get(customer), audit.get(customer), callsIn(dossiers.get(customer)));
+            if (evidence.orders().stream().anyMatch(FollowUp::isOwed)) {
+                owed.add(evidence);
+            } else {
+                each.accept(evidence);
+            }
         }
         Collection<CustomerEvidence> followed = new ConcurrentLinkedQueue<>();
         Parallel.each(owed, REQUESTS_AT_ONCE / workers, evidence -> {
             String customer = evidence.customer();
-            List<Exchange> reads = new ArrayList<>(audit.getOrDefault(customer, List.of()));
-            List<Call> calls = callsIn(dossiers.getOrDefault(customer, List.of()));
+            List<Exchange> reads = audit.get(customer);
+            List<Call> calls = callsIn(dossiers.get(customer));
             for (OrderEvidence order : evidence.orders()) {
                 if (FollowUp.isOwed(order)) {
                     followUp.run(order, reads, calls);
                 }
             }
-            followed.add(CustomerEvidence.of(customer, history.getOrDefault(customer, List.of()), reads, calls));
+            followed.add(CustomerEvidence.of(customer, history.get(customer), reads, calls));
         });
-        whole.addAll(followed);
-        return whole;
+        followed.forEach(each);
     }
 
     private static List<Call> callsIn(List<Dossier> dossiers) {

@@ -2,8 +2,7 @@ package larkspur.verify.gather;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.ByteArrayOutputStream;
@@ -13,11 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import larkspur.platform.Buckets;
 
@@ -45,42 +40,40 @@ final class Spill<T extends MessageLite> {
     }
 
     void add(T record) {
-        int slice = Buckets.shardOf(Buckets.of(key.apply(record)), buffers.length);
-        ByteArrayOutputStream buffer = buffers[slice];
-        synchronized (buffer) {
-            try {
-                record.writeDelimitedTo(buffer);
-                if (buffer.size() >= BUFFERED_BYTES / buffers.length) {
+        String under = key.apply(record);
+        int size = CodedOutputStream.computeStringSizeNoTag(under) + CodedOutputStream.computeMessageSizeNoTag(record);
+        byte[] entry = new byte[size];
+        int slice = Buckets.shardOf(Buckets.of(under), buffers.length);
+        try {
+            CodedOutputStream out = CodedOutputStream.newInstance(entry);
+            out.writeStringNoTag(under);
+            out.writeMessageNoTag(record);
+            synchronized (buffers[slice]) {
+                buffers[slice].writeBytes(entry);
+                if (buffers[slice].size() >= BUFFERED_BYTES / buffers.length) {
                     flush(slice);
                 }
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
     /** Call it only once nothing more is added. */
-    Map<String, List<T>> read(int slice) throws IOException {
+    Slice<T> read(int slice) throws IOException {
         synchronized (buffers[slice]) {
             flush(slice);
         }
-        Map<String, List<T>> byKey = new HashMap<>();
         try (InputStream file = new ZstdInputStream(Files.newInputStream(file(slice)))) {
-            CodedInputStream records = CodedInputStream.newInstance(file, 1 << 16);
-            while (!records.isAtEnd()) {
-                T record = records.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry());
-                records.resetSizeCounter();
-                byKey.computeIfAbsent(key.apply(record), _ -> new ArrayList<>()).add(record);
-            }
+            return new Slice<>(file.readAllBytes(), parser);
         }
-        return byKey;
     }
 
     /** Reads the slice for the last time, and frees its disk. */
-    Map<String, List<T>> take(int slice) throws IOException {
-        Map<String, List<T>> byKey = read(slice);
+    Slice<T> take(int slice) throws IOException {
+        Slice<T> records = read(slice);
         Files.delete(file(slice));
-        return byKey;
+        return records;
     }
 
     /** No file stays open, since there may be thousands. */
