@@ -1,0 +1,43 @@
+package larkspur.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import tools.jackson.databind.JsonNode;
+
+/** A running simulator's controls and ledger. */
+record Simulator(URI url) {
+    void setFaults(String rules) throws IOException, InterruptedException {
+        Api.put(url.resolve("/sim/faults"), rules);
+    }
+
+    void setSettings(String settings) throws IOException, InterruptedException {
+        Api.put(url.resolve("/sim/settings"), settings);
+    }
+
+    void setStock(String sku, int units) throws IOException, InterruptedException {
+        Api.put(url.resolve("/sim/stock/" + sku), "{\"units\": " + units + "}");
+    }
+
+    int stock(String sku) throws IOException {
+        return Json.MAPPER.readTree(get("/sim/stock/" + sku)).path("units").asInt();
+    }
+
+    /** The operations that moved money or goods for an order, in order. */
+    List<String> executed(JsonNode order) throws IOException {
+        return get("/sim/ledger?order=" + order.path("id").asString())
+                .lines()
+                .map(Json.MAPPER::readTree)
+                .filter(call -> call.path("executed").asBoolean())
+                .map(call -> call.path("operation").asString())
+                .toList();
+    }
+
+    private String get(String path) throws IOException {
+        try (var body = url.resolve(path).toURL().openStream()) {
+            return new String(body.readAllBytes(), UTF_8);
+        }
+    }
+}

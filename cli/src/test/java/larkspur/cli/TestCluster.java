@@ -1,0 +1,125 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster of real processes for a test, driven only by what users have: the commands, cluster.json and HTTP. */
+final class TestCluster implements AutoCloseable {
+    static final int NODES = 3;
+
+    private final Path dir;
+
+    private TestCluster(Path dir) {
+        this.dir = dir;
+    }
+
+    /** Runs {@code up} on free ports, with these further options. */
+    static TestCluster up(Path dir, String... options) throws IOException, InterruptedException {
+        var cluster = new TestCluster(dir);
+        cluster.run(with(
+                        options,
+                        "up",
+                        "--port=" + ClusterPlan.onFreePorts(NODES).port()))
+                .succeeded();
+        return cluster;
+    }
+
+    Path dir() {
+        return dir;
+    }
+
+    /** Runs a command against this cluster. */
+    Run run(String... arguments) throws IOException, InterruptedException {
+        return runTyping("", arguments);
+    }
+
+    Run runTyping(String input, String... arguments) throws IOException, InterruptedException {
+        return Run.of(Run.command(with(new String[] {"--dir", dir.toString()}, arguments)), input);
+    }
+
+    /** cluster.json as it is now. */
+    JsonNode file() {
+        return Json.MAPPER.readTree(dir.resolve("cluster.json"));
+    }
+
+    JsonNode node(int id) {
+        return file().path("nodes").path(id);
+    }
+
+    URI url(int node) {
+        return URI.create(node(node).path("url").asString());
+    }
+
+    Storefront storefront(int node) {
+        return new Storefront(url(node), file().path("storefront_key").asString());
+    }
+
+    Simulator payment() {
+        return new Simulator(URI.create(file().path("payment_url").asString()));
+    }
+
+    Simulator warehouse() {
+        return new Simulator(URI.create(file().path("warehouse_url").asString()));
+    }
+
+    /** SIGKILL. */
+    void kill(int node) {
+        long pid = node(node).path("pid").asLong();
+        assertThat(running().map(ProcessHandle::pid)).contains(pid);
+        ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+        await().atMost(Run.PATIENCE).until(() -> running().noneMatch(process -> process.pid() == pid));
+    }
+
+    /** Runs a node's {@code command}, from another directory and with an empty environment. */
+    Process startByHand(int node) throws IOException {
+        var command = new ProcessBuilder(
+                node(node).path("command").valueStream().map(JsonNode::asString).toList());
+        command.environment().clear();
+        return command.directory(dir.getRoot().toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        Path.of(node(node).path("log").asString()).toFile()))
+                .start();
+    }
+
+    void awaitReady(int node) {
+        URI readyz = url(node).resolve("/readyz");
+        await().atMost(Run.PATIENCE).until(() -> Api.isOk(readyz));
+    }
+
+    /** Until no node takes the payment provider for down. */
+    void awaitPaymentUp() {
+        var api = new Api(List.of(url(0)), file().path("operator_key").asString());
+        await().atMost(Run.PATIENCE)
+                .until(() -> api.get("/v1/cluster")
+                        .path("nodes")
+                        .valueStream()
+                        .noneMatch(node -> StatusCommand.gate(node, "payment").startsWith("down")));
+    }
+
+    /** The nodes and simulators that are alive. */
+    Stream<ProcessHandle> running() {
+        try {
+            return DownCommand.running(dir).stream().map(DownCommand.Running::process);
+        } catch (IOException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        running().forEach(ProcessHandle::destroyForcibly);
+        await().atMost(Run.PATIENCE).until(() -> running().findAny().isEmpty());
+    }
+
+    private static String[] with(String[] last, String... first) {
+        return Stream.concat(Stream.of(first), Stream.of(last)).toArray(String[]::new);
+    }
+}
