@@ -15,6 +15,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 @Command(
         name = "demo",
@@ -33,7 +34,7 @@ final class DemoCommand implements Callable<Integer> {
 
     private static final Duration SECOND = Duration.ofSeconds(1);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
-    private static final String ROW = "%5s %9s %9s %8s  %-6s %s%n";
+    private static final String ROW = "%5s %9s %9s %8s   %-8s %s%n";
 
     @Spec
     private CommandSpec spec;
@@ -70,7 +71,12 @@ final class DemoCommand implements Callable<Integer> {
         if (load.exitValue() != 0 || !scriptEnded) {
             throw new Failure("the load failed: " + lastLine);
         }
-        long accepted = Json.MAPPER.readTree(lastLine).path("accepted").asLong();
+        JsonNode sale = Json.MAPPER.readTree(lastLine);
+        long accepted = sale.path("accepted").asLong();
+        long offered = sale.path("offered").asLong();
+        if (accepted < offered) {
+            out.printf("%nThis machine kept up with only %,d of the %,d orders offered.%n", accepted, offered);
+        }
         awaitReturn(cluster);
 
         out.printf("%nChecking every answer that shoppers got against the cluster and the providers' ledgers.%n");
@@ -98,12 +104,17 @@ final class DemoCommand implements Callable<Integer> {
                 throw new Failure("no order was accepted within " + PATIENCE.toSeconds() + " s");
             }
         }
-        out.printf(ROW, "TIME", "ACCEPTED", "SETTLED", "WAITING", "NODES", "PAYMENT");
+        out.printf(ROW, "TIME", "ACCEPTED", "SETTLED", "WAITING", "NODES UP", "PAYMENT");
         long startNanos = System.nanoTime();
         long played = 0;
+        JsonNode shown = MissingNode.getInstance();
         while (!load.waitFor(SECOND.minusNanos((System.nanoTime() - startNanos) % SECOND.toNanos()))) {
             long second = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
-            out.print(progress(second, api.get("/v1/cluster")));
+            JsonNode now = api.get("/v1/cluster");
+            if (second <= SALE_ENDS || !now.path("backlog").equals(shown)) {
+                out.print(progress(second, now));
+                shown = now.path("backlog");
+            }
             // A slow report may skip a second, but never that second's event.
             while (played < second) {
                 played++;

@@ -147,7 +147,8 @@ public final class Larkspur {
             case UncheckedIOException wrapper
             when String.valueOf(wrapper.getCause()).equals(wrapper.getMessage()) ->
                 describe(Objects.requireNonNull(wrapper.getCause()));
-            case Throwable other -> Objects.requireNonNullElse(other.getMessage(), other.toString());
+            case Throwable bug when bug.getMessage() == null -> bug + " (LARKSPUR_LOG_LEVEL=DEBUG shows where)";
+            case Throwable other -> String.valueOf(other.getMessage());
         };
     }
 
