@@ -101,7 +101,7 @@ final class Meter {
         Summary.Latency read = reads.summary();
         Summary.Latency list = lists.summary();
         Summary.Latency overhead = overheads.summary();
-        double settlingSeconds = Math.max(run.durationS(), (settlement.lastFinalMicros() - startMicros) / 1e6);
+        double settlingSeconds = (settlement.lastFinalMicros() - startMicros) / 1e6;
         return new Summary(
                 accepted.sum(),
                 settled.sum(),
@@ -118,7 +118,7 @@ final class Meter {
                 new TreeMap<>(refused),
                 new TreeMap<>(failedTries),
                 new TreeMap<>(statuses),
-                Math.round(10 * settled.sum() / settlingSeconds) / 10.0,
+                settlingSeconds > 0 ? Math.round(10 * settled.sum() / settlingSeconds) / 10.0 : 0,
                 settlement.sampled(),
                 new Summary.Details(accept, read, list, overhead, sendLag.summary()),
                 run);
