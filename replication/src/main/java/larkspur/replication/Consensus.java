@@ -97,6 +97,10 @@ final class Consensus {
         return state.leaderState() != null;
     }
 
+    boolean seeksPreVotes() {
+        return state.preCandidateState() != null;
+    }
+
     int term() {
         return state.term();
     }

@@ -120,6 +120,9 @@ final class Replica {
         if (!gate.admits(from, message) || consensus == null || (message.hasTakeOver() && !mayStand())) {
             return;
         }
+        if (message.getVoteRequest().getPreVote() && consensus.seeksPreVotes() && outranks(from, message)) {
+            return;
+        }
         consensus.receive(from, message);
         if (message.hasAppend() && message.getTerm() == consensus.term()) {
             Raft.Append append = message.getAppend();
@@ -136,6 +139,13 @@ final class Replica {
             // A follower applies after it has sent its acknowledgement.
             host.commit.include(this);
         }
+    }
+
+    /** Two followers that time out together would grant each other's pre-vote and split the real one, so one gives way. */
+    private boolean outranks(int rival, Raft request) {
+        return mayStand()
+                && group.nodes().indexOf(group.self()) < group.nodes().indexOf(rival)
+                && log.last().reaches(Positions.read(request.getVoteRequest().getLast()));
     }
 
     void onPulse() {

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +33,7 @@ final class StartGate {
         long ticketGiven = NO_TICKET;
         long ticketHeld = NO_TICKET;
         boolean answered;
-        Position lastWhenAsked = Position.START;
+        Position reported = Position.START;
     }
 
     private final int self;
@@ -60,10 +61,11 @@ final class StartGate {
         nodes.stream().filter(node -> node != self).forEach(node -> peers.put(node, new Peer()));
     }
 
-    /** Asks the peers whose ticket this replica lacks. */
+    /** Asks the peers whose ticket this replica lacks, and those that it waits for. */
     void ask() {
+        List<Integer> awaited = waitingFor();
         peers.forEach((node, peer) -> {
-            if (peer.ticketHeld == NO_TICKET) {
+            if (peer.ticketHeld == NO_TICKET || awaited.contains(node)) {
                 ask(node);
             }
         });
@@ -97,17 +99,20 @@ final class StartGate {
     /** Returns whether this replica can now be heard by a peer that could not hear it before. */
     boolean take(int from, Answer answer) {
         Peer peer = peer(from);
-        if (answer.getLife() != life || answer.getTicket() == peer.ticketHeld) {
+        if (answer.getLife() != life) {
             return false;
         }
+        // Any one answer is enough. The lowest is kept, or it could wait for an entry that has since gone with a peer's
+        // disk.
+        Position last = Positions.read(answer.getLast());
+        peer.reported = peer.answered && last.reaches(peer.reported) ? peer.reported : last;
+        peer.answered = true;
+        floor = Collections.max(
+                peers.values().stream().map(each -> each.reported).toList());
+        highestTerm = Math.max(highestTerm, answer.getTerm());
+        boolean isNew = peer.ticketHeld != answer.getTicket();
         peer.ticketHeld = answer.getTicket();
-        if (!open) {
-            peer.answered = true;
-            peer.lastWhenAsked = Positions.read(answer.getLast());
-            highestTerm = Math.max(highestTerm, answer.getTerm());
-            floor = floor.reaches(peer.lastWhenAsked) ? floor : peer.lastWhenAsked;
-        }
-        return true;
+        return isNew;
     }
 
     void ticketRefused(int from) {
@@ -125,15 +130,14 @@ final class StartGate {
     }
 
     boolean isPastFloor() {
-        pastFloor = pastFloor || (open && log.last().reaches(floor));
+        pastFloor = pastFloor || (open && log.positionOf(log.syncedIndex()).reaches(floor));
         return pastFloor;
     }
 
     /** The peers that have not answered, or else those whose logs it must reach. */
     List<Integer> waitingFor() {
         return peers.keySet().stream()
-                .filter(node ->
-                        open ? !isPastFloor() && peer(node).lastWhenAsked.equals(floor) : !peer(node).answered)
+                .filter(node -> open ? !isPastFloor() && peer(node).reported.equals(floor) : !peer(node).answered)
                 .toList();
     }
 

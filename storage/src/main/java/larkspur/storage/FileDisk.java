@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
+import org.jspecify.annotations.Nullable;
 
 /** A real folder, locked so that no second process writes to it. */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -27,9 +29,17 @@ public final class FileDisk implements Disk, AutoCloseable {
     public FileDisk(Path folder) {
         root = folder.toAbsolutePath();
         lock = openFile(root.resolve("storage.lock"));
-        if (attempt("lock", root, () -> lock.channel.tryLock() == null)) {
+        if (!attempt("lock", root, this::tryLock)) {
             lock.close();
-            throw new StorageFailure("Another process is using the data folder " + root);
+            throw new StorageFailure("The data folder " + root + " is in use by another node");
+        }
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.channel.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
         }
     }
 
@@ -69,12 +79,19 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Where a path really is, for a library that does its own I/O. Its parent exists on return. */
     Path locate(String path) {
         Path located = root.resolve(path);
-        makeParent(located);
+        makeFolder(located.getParent());
         return located;
     }
 
+    /** As {@link #locate}, and the folder itself exists too, durably. */
+    Path makeFolder(String path) {
+        Path folder = root.resolve(path);
+        makeFolder(folder);
+        return folder;
+    }
+
     private static OpenFile openFile(Path path) {
-        makeParent(path);
+        makeFolder(path.getParent());
         boolean existed = Files.exists(path);
         FileChannel channel = attempt("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
         if (!existed) {
@@ -83,12 +100,11 @@ public final class FileDisk implements Disk, AutoCloseable {
         return new OpenFile(path, channel);
     }
 
-    private static void makeParent(Path path) {
-        Path parent = path.getParent();
-        if (parent != null && !Files.isDirectory(parent)) {
-            makeParent(parent);
-            attempt("create", parent, () -> Files.createDirectories(parent));
-            syncName(parent);
+    private static void makeFolder(@Nullable Path folder) {
+        if (folder != null && !Files.isDirectory(folder)) {
+            makeFolder(folder.getParent());
+            attempt("create", folder, () -> Files.createDirectories(folder));
+            syncName(folder);
         }
     }
 

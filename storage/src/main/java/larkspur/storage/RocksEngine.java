@@ -61,7 +61,8 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
     @Override
     public Database open(String folder, Runnable onDamage) {
         try {
-            return new RocksDatabase(RocksDB.open(options, disk.locate(folder).toString()), disk, onDamage);
+            return new RocksDatabase(
+                    RocksDB.open(options, disk.makeFolder(folder).toString()), disk, onDamage);
         } catch (RocksDBException e) {
             throw RocksDatabase.failure(folder, e, onDamage);
         }

@@ -112,7 +112,7 @@ final class Clerk implements Store.Leader {
         return deposed;
     }
 
-    int droppedTasks() {
+    int unfinishedTasks() {
         return tasksGiven - tasksRun;
     }
 

@@ -1,0 +1,42 @@
+package larkspur.storage;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import larkspur.platform.Loop;
+
+/** Short ways to write keys, effects and workers in tests. */
+final class Fixtures {
+    /** Does its work, and what follows it, at once. */
+    static final Worker IMMEDIATE = new Worker(
+            new Loop() {
+                @Override
+                public long nanoTime() {
+                    throw new UnsupportedOperationException();
+                }
+
+                @Override
+                public void execute(Runnable task) {
+                    task.run();
+                }
+
+                @Override
+                public Timer schedule(Duration delay, Runnable task) {
+                    throw new UnsupportedOperationException();
+                }
+            },
+            Runnable::run);
+
+    private Fixtures() {}
+
+    static ByteString text(String text) {
+        return ByteString.copyFromUtf8(text);
+    }
+
+    static Key key(String text) {
+        return Key.of(text(text));
+    }
+
+    static Effect effect(Effect.Kind kind, String key, String value) {
+        return new Effect(kind, key(key), text(value));
+    }
+}

@@ -1,0 +1,173 @@
+package larkspur.storage;
+
+import static larkspur.storage.Fixtures.IMMEDIATE;
+import static larkspur.storage.Fixtures.text;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SharedLogTest {
+    private static final int SEGMENT_BYTES = 8 * Segment.SECTOR_BYTES;
+    private static final int KEPT_SEGMENTS = 4;
+
+    private FileDisk disk;
+    private SharedLog log;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        disk = new FileDisk(folder);
+        log = new SharedLog(disk, IMMEDIATE, SEGMENT_BYTES, KEPT_SEGMENTS);
+    }
+
+    @AfterEach
+    void close() {
+        log.close();
+        disk.close();
+    }
+
+    private void restart() {
+        log.close();
+        log = new SharedLog(disk, IMMEDIATE, SEGMENT_BYTES, KEPT_SEGMENTS);
+    }
+
+    /** Each entry takes one frame of one sector. */
+    private void append(String group, int count) {
+        for (int i = 0; i < count; i++) {
+            long index = log.group(group).lastIndex() + 1;
+            log.group(group).append(new Position(1, index), text("entry " + index), index - 1);
+            log.sync();
+        }
+    }
+
+    private void spoil(long segment, int frame, int offset) {
+        try (Disk.File file = disk.open(Segment.path(segment))) {
+            file.write((long) frame * Segment.SECTOR_BYTES + offset, ByteBuffer.wrap(new byte[] {(byte) 0xA5}));
+        }
+    }
+
+    @Test
+    void recoversWhatWasSyncedForEachGroup() {
+        log.group("a").vote(3, 2);
+        append("a", 20);
+        append("b", 2);
+        log.group("a").append(new Position(3, 20), text("replaced"), 18);
+        log.sync();
+        log.group("b").append(new Position(1, 3), text("never synced"), 2);
+        restart();
+
+        GroupLog a = log.group("a");
+        assertThat(a.term()).isEqualTo(3);
+        assertThat(a.votedFor()).isEqualTo(2);
+        assertThat(a.last()).isEqualTo(new Position(3, 20));
+        assertThat(a.knownCommitted()).isEqualTo(19);
+        assertThat(a.read(1)).isEqualTo(text("entry 1"));
+        assertThat(a.read(20)).isEqualTo(text("replaced"));
+        assertThat(log.group("b").lastIndex()).isEqualTo(2);
+    }
+
+    @Test
+    void cutsATornTailAndGoesOn() {
+        append("a", 3);
+        spoil(1, 2, 30);
+        restart();
+        assertThat(log.group("a").lastIndex()).isEqualTo(2);
+        append("a", 20);
+        restart();
+        assertThat(log.group("a").lastIndex()).isEqualTo(22);
+    }
+
+    @Test
+    void refusesDamageBeforeTheTail() {
+        append("a", 3);
+        spoil(1, 1, 5);
+        assertThatThrownBy(this::restart)
+                .isInstanceOf(Corruption.class)
+                .hasMessage("The log is damaged at byte 512 of log/000000000001.log");
+    }
+
+    @Test
+    void refusesABadLastFrameOfAnOlderSegment() {
+        append("a", 10);
+        spoil(1, 7, 30);
+        assertThatThrownBy(this::restart).isInstanceOf(Corruption.class).hasMessageContaining("byte 3584");
+    }
+
+    @Test
+    void refusesAMissingSegment() {
+        append("a", 20);
+        disk.delete(Segment.path(2));
+        assertThatThrownBy(this::restart).hasMessage("The log lacks log/000000000002.log");
+    }
+
+    @Test
+    void checksAnEntryThatIsReadBack() {
+        append("a", 3);
+        log.group("a").release(3);
+        spoil(1, 1, 50);
+        assertThat(log.group("a").read(1)).isEqualTo(text("entry 1"));
+        assertThatThrownBy(() -> log.group("a").read(2)).isInstanceOf(Corruption.class);
+    }
+
+    @Test
+    void recyclesOnlyWhatCheckpointsCoverAndKeepsAnIdleGroupsState() {
+        log.group("idle").vote(7, 1);
+        append("idle", 1);
+        append("busy", 80);
+        log.group("busy").checkpointed(80);
+        append("busy", 8);
+        assertThat(disk.list("log")).hasSizeGreaterThan(10).startsWith("000000000001.log");
+        assertThat(log.group("idle").pinnedSegments()).isEqualTo(11);
+
+        log.group("idle").checkpointed(1);
+        for (int round = 0; round < 10; round++) {
+            append("busy", 8);
+            log.group("busy").checkpointed(log.group("busy").lastIndex());
+        }
+        assertThat(disk.list("log")).hasSizeLessThanOrEqualTo(KEPT_SEGMENTS);
+
+        restart();
+        assertThat(log.group("idle").term()).isEqualTo(7);
+        assertThat(log.group("idle").votedFor()).isEqualTo(1);
+        assertThat(log.group("idle").base()).isEqualTo(new Position(1, 1));
+        assertThat(log.group("busy").lastIndex()).isEqualTo(168);
+        assertThat(log.group("busy").read(150)).isEqualTo(text("entry 150"));
+    }
+
+    @Test
+    void framesKeepTheirBytes() {
+        log.group("a").vote(2, 1);
+        log.group("a").reset(new Position(1, 5));
+        log.group("a").append(new Position(2, 6), text("x"), 5);
+        log.sync();
+        try (Disk.File file = disk.open(Segment.path(1))) {
+            assertThat(HexFormat.of().formatHex(file.read(0, 105)))
+                    .isEqualTo("a43c382e" + "00000069" + "0000000000000001" // checksum, length, segment
+                            + "01" + "00000000" // version, end of the segment before
+                            + "0161" + "01" + "00000000" + "ffffffff" // vote, restated
+                            + "0161" + "04" + "00000000" + "0000000000000000" // head
+                            + "0161" + "01" + "00000002" + "00000001" // vote
+                            + "0161" + "03" + "00000001" + "0000000000000005" // reset
+                            + "0161" + "02" + "00000002" + "0000000000000006" // entry
+                            + "00000001" + "0000000000000005" + "00000001" + "78");
+        }
+    }
+
+    @Test
+    void refusesAnUnknownVersionByName() {
+        Segment segment = new Segment(disk, 1);
+        segment.append(ByteBuffer.allocate(1024).position(Segment.HEADER_BYTES).put((byte) 2));
+        segment.close();
+        assertThatThrownBy(this::restart)
+                .isExactlyInstanceOf(StorageFailure.class)
+                .hasMessage("Found a log of format version 2, but this Larkspur reads only version 1");
+    }
+}

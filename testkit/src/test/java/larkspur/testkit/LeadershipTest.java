@@ -1,0 +1,116 @@
+package larkspur.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import larkspur.replication.Limits;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores.Leadership;
+import org.junit.jupiter.api.Test;
+
+/** All times here are the simulation's. */
+class LeadershipTest {
+    private static final StoreId BUSY = new StoreId("test", 0);
+    private static final Limits LONG_LOG = new Limits(1 << 20, 32, 64 << 20, Duration.ofSeconds(30), 1 << 16, 1);
+
+    private static Office settled(long seed, Limits limits) {
+        Office office = new Office(seed, 3, limits);
+        office.awaitLeader(0);
+        office.run(1 + office.simulation.newRandom().nextDouble());
+        return office;
+    }
+
+    @Test
+    void aDeadLeaderIsReplacedInLittleOverASecond() {
+        long[] millis = LongStream.range(0, 60)
+                .map(seed -> {
+                    Office office = settled(seed, Office.TINY);
+                    office.cluster.kill(0);
+                    long stall = office.awaitAnswer(office.histories.getFirst()).toMillis();
+                    office.awaitLeader(1);
+                    return stall;
+                })
+                .sorted()
+                .toArray();
+        assertThat(millis[0]).isGreaterThan(1000);
+        assertThat(millis[millis.length / 2]).isLessThan(1300);
+        assertThat(millis[millis.length - 1]).isLessThan(2000);
+    }
+
+    @Test
+    void pausesStartNoElection() {
+        Office office = settled(1, Office.TINY);
+        Leadership before = office.cluster.stores(0).leadership(BUSY);
+        pause(office, 0, 0.7);
+        pause(office, 1, 5);
+        office.nodes.forEach(node -> office.cluster.process(node).pause());
+        office.run(10);
+        office.nodes.forEach(node -> office.cluster.process(node).resume());
+        office.run(3);
+        assertThat(office.nodes)
+                .allMatch(node -> before.equals(office.cluster.stores(node).leadership(BUSY)));
+    }
+
+    private static void pause(Office office, int node, double seconds) {
+        office.cluster.process(node).pause();
+        office.run(seconds);
+        office.cluster.process(node).resume();
+        office.run(1);
+    }
+
+    @Test
+    void aHandOverFinishesWhatIsInFlightAndTakesMilliseconds() {
+        Office office = settled(1, Office.TINY);
+        Clerk clerk = office.shifts.stream()
+                .filter(shift -> shift.store() == 0 && shift.isOn())
+                .findFirst()
+                .orElseThrow()
+                .clerk();
+        office.simulation.runUntil(() -> clerk.unfinishedTasks() > 0, Office.PATIENCE);
+        AtomicBoolean done = new AtomicBoolean();
+        office.cluster.stores(0).handOver(() -> done.set(true));
+
+        office.simulation.runUntil(clerk::isDeposed, Duration.ofMillis(2));
+        assertThat(clerk.unfinishedTasks()).isZero();
+        assertThat(office.awaitAnswer(office.histories.getFirst())).isLessThan(Duration.ofMillis(5));
+        office.simulation.runUntil(done::get, Duration.ofMillis(200));
+        office.run(5);
+        assertThat(office.shifts).filteredOn(Office.Shift::isOn).hasSize(2).allMatch(shift -> shift.node() == 1);
+    }
+
+    @Test
+    void aNodeThousandsOfEntriesBehindANewLeaderCatchesUpAndLeadsAgain() {
+        Office office = settled(1, LONG_LOG);
+        long before = office.status(0).getFirst().commitIndex();
+        office.cluster.kill(0);
+        office.run(30);
+        office.cluster.stores(1).handOver(() -> {});
+        office.awaitLeader(2);
+        assertThat(office.status(2).getFirst().commitIndex()).isGreaterThan(before + 5000);
+
+        office.simulation.network().set(new SimulatedNetwork.Conditions(Duration.ofMillis(5), Duration.ZERO, 0, 0));
+        office.cluster.start(0);
+        office.simulation.runUntil(
+                () -> office.shifts.getLast().node() == 0 && office.isReady(0), Duration.ofSeconds(1));
+        office.awaitLeader(0);
+    }
+
+    @Test
+    void idleGroupsShareTheirHeartbeats() {
+        Simulation simulation = new Simulation(1);
+        SimulatedCluster cluster = new SimulatedCluster(simulation, (_, stores) -> {
+            for (int shard = 0; shard < 100; shard++) {
+                stores.open(new StoreId("idle", shard), List.of(0, 1, 2), _ -> new Idler());
+            }
+        });
+        List.of(0, 1, 2).forEach(cluster::start);
+        simulation.runFor(Duration.ofSeconds(5));
+        long before = simulation.network().packetsSent();
+        simulation.runFor(Duration.ofSeconds(10));
+        // Four heartbeats a second, to two followers, and their replies.
+        assertThat(simulation.network().packetsSent() - before).isEqualTo(10 * 4 * 2 * 2);
+    }
+}
