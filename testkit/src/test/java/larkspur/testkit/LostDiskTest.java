@@ -23,6 +23,14 @@ class LostDiskTest {
         return office;
     }
 
+    /** Waits for a second write, since the first may have been on its way already. */
+    private static void commitInBothStores(Office office) {
+        for (History history : office.histories) {
+            int before = history.acknowledgedWrites();
+            office.simulation.runUntil(() -> history.acknowledgedWrites() >= before + 2, Office.PATIENCE);
+        }
+    }
+
     private static void assertWaits(Office office, int node, List<Integer> awaited) {
         int answers = office.answers();
         office.run(20);
@@ -58,7 +66,7 @@ class LostDiskTest {
     private static Office answeredAndDied() {
         Office office = running(3, Office.TINY, 1);
         office.simulation.network().cut(A, C);
-        office.run(0.5);
+        commitInBothStores(office);
         office.cluster.kill(B);
         office.cluster.disk(B).wipe();
         office.cluster.start(B);
@@ -81,7 +89,7 @@ class LostDiskTest {
     void doesNotWaitForAnUncommittedEntryThatWentWithAPeersDisk() {
         Office office = running(3, Office.TINY, 1);
         office.simulation.network().cut(A, C);
-        office.run(0.3);
+        commitInBothStores(office);
         office.cluster.kill(B);
         office.run(0.3);
         office.cluster.start(B);
