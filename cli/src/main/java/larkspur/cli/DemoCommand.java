@@ -22,8 +22,9 @@ import tools.jackson.databind.node.MissingNode;
         description = "Run a short sale through a payment outage and a killed node, and check every order.")
 final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
-    /** Seven JVMs, all still compiling, must keep up with this on two cores. */
-    private static final int ORDERS_A_SECOND = 200;
+    /** Seven cold JVMs share this machine, which may have two cores. */
+    private static final int ORDERS_A_SECOND =
+            Math.clamp(50L * Runtime.getRuntime().availableProcessors(), 100, 400);
 
     // The script, in seconds of the sale.
     private static final int PAYMENT_FAILS = 4;

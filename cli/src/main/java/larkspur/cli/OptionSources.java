@@ -85,6 +85,9 @@ final class OptionSources implements IDefaultValueProvider {
                     throw new IllegalArgumentException("no command has an option '" + key + "'");
                 }
                 String text = value.toString().strip().replaceFirst("^([\"'])(.*)\\1$", "$2");
+                if (text.isEmpty()) {
+                    throw new IllegalArgumentException("'" + key + "' has no value");
+                }
                 if (text.matches("(?s).*\\s#.*")) {
                     throw new IllegalArgumentException("the comment after '" + key + "' needs a line of its own");
                 }

@@ -104,6 +104,7 @@ class NodeOptionsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
             backlog-limt=5                     | no command has an option 'backlog-limt'
+            shards=                            | 'shards' has no value
             id=2                               | 'id' is given twice
             listen=0.0.0.0 # everywhere        | the comment after 'listen'
             retry-budget=soon                  | 'soon' is not a duration
