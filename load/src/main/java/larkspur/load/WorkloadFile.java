@@ -30,6 +30,8 @@ final class WorkloadFile {
             "payment-hanging",
             "fragile-return",
             "long-outage",
+            "poison",
+            "steady",
             "partial-trouble");
 
     private static final String ROOT = "plain";

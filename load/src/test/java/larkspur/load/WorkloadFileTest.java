@@ -24,8 +24,9 @@ class WorkloadFileTest {
                         .map(name -> name + ".json")
                         .toList());
         for (String name : WorkloadFile.BUILT_IN) {
+            // That one goes down to a quarter of its rate halfway.
             assertThat(new Schedule(WorkloadFile.read(name, 10.0, Duration.ofSeconds(3))).orders())
-                    .isEqualTo(30);
+                    .isEqualTo(name.equals("long-outage") ? 19 : 30);
         }
     }
 
