@@ -3,13 +3,22 @@ package larkspur.node;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import larkspur.api.Cluster;
 import larkspur.api.v1.NodeReport;
+import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.Causes;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.transport.NettyLoop;
 
@@ -18,6 +27,12 @@ final class NodeMetrics {
     private static final Duration PERIOD = Duration.ofSeconds(2);
     private static final Request READ_BACKLOG =
             Request.newBuilder().setReadBacklog(true).build();
+
+    private static final Request COUNT_DEAD_LETTERS = Request.newBuilder()
+            .setCountDeadLetters(DeadLetterFilter.getDefaultInstance())
+            .build();
+    private static final List<Reason> LETTER_REASONS = List.of(
+            Reason.PAYMENT_UNAVAILABLE, Reason.WAREHOUSE_UNAVAILABLE, Reason.PROCESSING_ERROR, Reason.PROVIDER_REFUSED);
 
     private record Series(String name, Tags tags) {}
 
@@ -32,7 +47,8 @@ final class NodeMetrics {
         this.registry = registry;
     }
 
-    void start() {
+    void start(Path dataDir) {
+        new DiskSpaceMetrics(dataDir.toFile()).bindTo(registry);
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         sample();
@@ -44,16 +60,22 @@ final class NodeMetrics {
         for (int shard = 0; shard < cluster.shards(); shard++) {
             Tags tags = Tags.of("shard", Integer.toString(shard));
             if (cluster.nodesOf(shard).getFirst() == cluster.self()) {
-                cluster.ask(shard, READ_BACKLOG, Duration.ZERO, outcome -> {
-                    if (outcome instanceof Cluster.Answered answered) {
-                        show(tags, answered.reply().getBacklog());
-                    }
-                });
-            } else if (values.containsKey(new Series("dead.letters", tags))) {
+                ask(shard, READ_BACKLOG, reply -> show(tags, reply.getBacklog()));
+                ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
+            } else if (values.containsKey(new Series("backlog.limit", tags))) {
                 show(tags, Backlog.getDefaultInstance());
+                show(tags, Causes.getDefaultInstance());
             }
         }
         loop.schedule(PERIOD, this::sample);
+    }
+
+    private void ask(int shard, Request request, Consumer<Reply> then) {
+        cluster.ask(shard, request, Duration.ZERO, outcome -> {
+            if (outcome instanceof Cluster.Answered answered) {
+                then.accept(answered.reply());
+            }
+        });
     }
 
     private void show(NodeReport report) {
@@ -67,6 +89,10 @@ final class NodeMetrics {
             Tags tags = Tags.of("provider", gate.getProvider());
             set("gate.operations.down", tags, gate.getDownOperationsCount());
             set("gate.calls.in.flight", tags, gate.getInFlight());
+            set(
+                    "gate.calls.per.second",
+                    tags,
+                    gate.hasCallsPerSecond() ? gate.getCallsPerSecond() : Double.POSITIVE_INFINITY);
         }
     }
 
@@ -75,7 +101,16 @@ final class NodeMetrics {
         set("backlog.orders", shard.and("state", "stuck"), (double) backlog.getStuck());
         set("backlog.orders", shard.and("state", "finishing"), (double) backlog.getFinishing());
         set("backlog.limit", shard, (double) backlog.getLimit());
-        set("dead.letters", shard, (double) backlog.getDeadLetters());
+    }
+
+    private void show(Tags shard, Causes causes) {
+        for (Reason reason : LETTER_REASONS) {
+            double count = causes.getCausesList().stream()
+                    .filter(cause -> cause.getReason() == reason)
+                    .mapToDouble(Causes.Cause::getCount)
+                    .sum();
+            set("dead.letters", shard.and("reason", reason.name().toLowerCase(Locale.ROOT)), count);
+        }
     }
 
     private void set(String name, Tags tags, double value) {

@@ -62,7 +62,7 @@ final class NodeProcess {
                 new Http2Client(loop, settings.warehouseUrl()),
                 () -> loop.lagNanos() > OVERLOAD_LAG.toNanos());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        new NodeMetrics(loop, cluster, registry).start();
+        new NodeMetrics(loop, cluster, registry).start(settings.dataDir());
         HttpServer.start(
                 loop,
                 new InetSocketAddress(
