@@ -42,7 +42,7 @@ public final class Node {
         Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
         Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
 
-        Intake intake = new Intake(settings.backlogLimit() / settings.shards(), settings.keyWindow());
+        Intake intake = new Intake(settings.backlogLimit(), settings.shards(), settings.keyWindow());
         Caller payment = new StepService(new Payment());
         if (settings.poisonCustomer().isPresent()) {
             payment = new PoisonDrill(payment, settings.poisonCustomer().get());

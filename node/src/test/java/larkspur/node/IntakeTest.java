@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.Intake;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetter;
@@ -138,6 +139,17 @@ class IntakeTest {
     }
 
     @Test
+    void theShardsSharesAddUpToTheLimit() {
+        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW);
+        Request read = Request.newBuilder().setReadBacklog(true).build();
+        List<Long> shares = new ArrayList<>();
+        for (bench.shard = 0; bench.shard < 3; bench.shard++) {
+            shares.add(intake.answer(bench.intake, read).getBacklog().getLimit());
+        }
+        assertThat(shares).containsExactly(1_666_667L, 1_666_667L, 1_666_666L);
+    }
+
+    @Test
     void aBulkReplayLeavesRoomForNewOrdersAndCanBeStopped() {
         stuckOrders(9);
         Request.Builder start =
@@ -162,6 +174,17 @@ class IntakeTest {
                         .getActionsList())
                 .map(Action::getVerb)
                 .containsExactly(Verb.STOP, Verb.REPLAY);
+    }
+
+    @Test
+    void aShardKeepsAHundredJobsEvenIfAllAreRunning() {
+        stuckOrders(1);
+        for (int job = 1; job <= 150; job++) {
+            bench.ask(Request.newBuilder().setStartJob(StartJob.newBuilder().setId("j" + job)));
+        }
+        List<Job> jobs =
+                bench.ask(Request.newBuilder().setReadJobs("")).getJobs().getJobsList();
+        assertThat(jobs).map(job -> job.getSpec().getId()).hasSize(100).startsWith("j150");
     }
 
     @Test

@@ -48,11 +48,12 @@ final class RulesBench {
     final List<Place> places;
     long wallMillis = 1_800_000_000_000L;
     long elapsedMillis;
+    int shard;
     private int keys;
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
-        intakeRules = new Intake(backlogLimit, KEY_WINDOW);
+        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }
@@ -176,6 +177,11 @@ final class RulesBench {
         @Override
         public void deleteRange(ByteString from, ByteString to) {
             rows.subMap(from, to).clear();
+        }
+
+        @Override
+        public int shard() {
+            return shard;
         }
 
         @Override

@@ -11,6 +11,9 @@ import larkspur.rules.v1.Envelope;
  * and nothing leaves the node before they have. Scans don't see its own writes, and ranges are deleted last.
  */
 public interface Transaction extends Rows {
+    /** The shard that the store belongs to. */
+    int shard();
+
     void publish(Envelope event);
 
     /** Records the intent to call the service's provider. */

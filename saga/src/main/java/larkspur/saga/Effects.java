@@ -82,6 +82,11 @@ final class Effects implements Transaction {
     }
 
     @Override
+    public int shard() {
+        return reign.id().shard();
+    }
+
+    @Override
     public void publish(Envelope event) {
         afterWrites.add(() -> reign.outbox().add(event));
     }

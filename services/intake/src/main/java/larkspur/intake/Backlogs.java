@@ -28,10 +28,12 @@ final class Backlogs {
         FINISHED
     }
 
-    private final long limit;
+    private final long clusterLimit;
+    private final int shards;
 
-    Backlogs(long limit) {
-        this.limit = limit;
+    Backlogs(long clusterLimit, int shards) {
+        this.clusterLimit = clusterLimit;
+        this.shards = shards;
     }
 
     /** Stuck orders count only while their provider is down. Captures and releases that are owed have a bound of their own. */
@@ -41,13 +43,13 @@ final class Backlogs {
                 + whileDown(tx, Step.PAYMENT, totals.getStuckAtPayment())
                 + whileDown(tx, Step.STOCK, totals.getStuckAtStock())
                 + whileDown(tx, Step.SHIPPING, totals.getStuckAtShipping());
-        return unsettled >= limit || totals.getFinishing() >= limit;
+        return Math.max(unsettled, totals.getFinishing()) >= limit(tx);
     }
 
     /** How many more orders a job may set moving now. It leaves half of the limit to new orders. */
     long roomForJob(Transaction tx, Verb verb) {
         Totals totals = totals(tx);
-        long half = Math.ceilDiv(limit, 2);
+        long half = Math.ceilDiv(limit(tx), 2);
         return verb == Verb.REPLAY
                 ? Math.min(JOB_WINDOW - totals.getReplaying(), half - Math.max(moving(totals), totals.getFinishing()))
                 : Math.min(JOB_WINDOW * 4L, half) - totals.getFinishing();
@@ -60,7 +62,7 @@ final class Backlogs {
                 .setMoving(moving(totals))
                 .setStuck(stuck)
                 .setFinishing(totals.getFinishing())
-                .setLimit(limit)
+                .setLimit(limit(tx))
                 .setAccepted(totals.getAccepted())
                 .setSettled(totals.getAccepted() - moving(totals) - stuck)
                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance()));
@@ -84,6 +86,11 @@ final class Backlogs {
                     ByteString.EMPTY,
                     add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
         }
+    }
+
+    /** The first shards take one more each, so that the shares add up to the cluster's limit. */
+    private long limit(Transaction tx) {
+        return clusterLimit / shards + (tx.shard() < clusterLimit % shards ? 1 : 0);
     }
 
     private static Tally tally(OrderRow row) {

@@ -35,10 +35,11 @@ final class BulkJobs {
         JobBook.Builder book = book(tx).toBuilder();
         if (indexOf(book, spec.getId()).isEmpty()) {
             if (book.getEntriesCount() >= KEPT) {
-                IntStream.range(0, book.getEntriesCount())
+                // Jobs pile up if a script starts them during an outage. Then the oldest goes although it is running.
+                book.removeEntries(IntStream.range(0, book.getEntriesCount())
                         .filter(index -> !isRunning(book.getEntries(index)))
                         .findFirst()
-                        .ifPresent(book::removeEntries);
+                        .orElse(0));
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
             book.addEntriesBuilder()

@@ -27,11 +27,11 @@ public final class Intake implements Answerer<Request, Reply> {
     /**
      * Makes the rules for every shard.
      *
-     * @param backlogLimit one shard's share of the cluster's
+     * @param backlogLimit the cluster's, which the shards divide among them
      * @param keyWindow how long after an order is final its key is remembered, at least
      */
-    public Intake(long backlogLimit, Duration keyWindow) {
-        this.backlogs = new Backlogs(backlogLimit);
+    public Intake(long backlogLimit, int shards, Duration keyWindow) {
+        this.backlogs = new Backlogs(backlogLimit, shards);
         this.storefront = new Storefront(backlogs);
         this.jobs = new BulkJobs(backlogs);
         this.keyWindow = keyWindow;
