@@ -14,9 +14,12 @@ import larkspur.verify.evidence.Sighting;
 
 /**
  * The closing look at the cluster. Each customer's list is walked to its end, which finds the orders that no answer named,
- * and then each order is read until it is at rest or patience runs out.
+ * and each order that it doesn't show at rest is read until it is, or patience runs out.
  */
 final class Audit {
+    /** A list's entry is the whole order, as sure as a read. A sample shows that ids still lead to their orders too. */
+    private static final int ALSO_READ_ONE_IN = 16;
+
     private final Storefront storefront;
     private final Patience patience;
     private final int requestsAtOnce;
@@ -36,7 +39,16 @@ final class Audit {
             List<Exchange> pages = storefront.list(customer.getKey());
             pages.forEach(record);
             customer.getValue().addAll(idsIn(pages));
+            Set<String> atRest = new HashSet<>();
+            for (Exchange page : pages) {
+                page.getOrdersList().stream()
+                        .filter(order -> new Sighting(order, page).isAtRest())
+                        .forEach(order -> atRest.add(order.getId()));
+            }
             for (String id : customer.getValue()) {
+                if (atRest.contains(id) && id.hashCode() % ALSO_READ_ONE_IN != 0) {
+                    continue;
+                }
                 Exchange read = storefront.read(customer.getKey(), id);
                 record.accept(read);
                 if (read.getOrdersCount() > 0 && !sighting(read).isAtRest()) {

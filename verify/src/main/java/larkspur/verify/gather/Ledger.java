@@ -110,7 +110,7 @@ final class Ledger implements AutoCloseable {
     }
 
     private byte[] get(String target) throws IOException, InterruptedException {
-        HttpResponse response = server.get(target, Headers.NONE, PATIENCE).response();
+        HttpResponse response = server.get("", target, Headers.NONE, PATIENCE).response();
         if (response.status() != 200) {
             throw new IOException("%s%s answered %d; is that %s?".formatted(url, target, response.status(), name));
         }

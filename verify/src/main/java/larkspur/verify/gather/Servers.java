@@ -31,11 +31,13 @@ final class Servers implements AutoCloseable {
     private record Server(URI url, NettyLoop loop, Http2Client client, AtomicLong shunnedUntilNanos) {}
 
     private final String name;
+    private final List<String> urls;
     private final List<Server> servers;
     private final List<NettyLoop> loops;
 
     Servers(String name, List<URI> urls, int threads) {
         this.name = name;
+        this.urls = urls.stream().map(URI::toString).toList();
         this.loops = IntStream.range(0, Math.min(threads, urls.size()))
                 .mapToObj(_ -> new NettyLoop("verify"))
                 .toList();
@@ -48,10 +50,11 @@ final class Servers implements AutoCloseable {
                 .toList();
     }
 
-    /** Every server gets a try, however short the patience. */
-    Answer get(String target, Headers headers, Duration patience) throws IOException, InterruptedException {
+    /** Every server gets a try, however short the patience. The preferred one, if there is such a server, is first. */
+    Answer get(String preferred, String target, Headers headers, Duration patience)
+            throws IOException, InterruptedException {
         long began = System.nanoTime();
-        int first = firstToAsk();
+        int first = firstToAsk(preferred);
         for (int tries = 1; ; tries++) {
             Server server = servers.get((first + tries - 1) % servers.size());
             CompletableFuture<HttpClient.Result> result = new CompletableFuture<>();
@@ -78,8 +81,9 @@ final class Servers implements AutoCloseable {
         loops.forEach(NettyLoop::close);
     }
 
-    private int firstToAsk() {
-        int drawn = ThreadLocalRandom.current().nextInt(servers.size());
+    private int firstToAsk(String preferred) {
+        int known = urls.indexOf(preferred);
+        int drawn = known >= 0 ? known : ThreadLocalRandom.current().nextInt(servers.size());
         for (int i = drawn; i < drawn + servers.size(); i++) {
             if (servers.get(i % servers.size()).shunnedUntilNanos.get() - System.nanoTime() <= 0) {
                 return i;

@@ -3,14 +3,17 @@ package larkspur.verify.gather;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import larkspur.load.Target;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.Read;
+import larkspur.platform.Buckets;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JacksonException;
@@ -28,6 +31,8 @@ final class Storefront implements AutoCloseable {
     private final Servers nodes;
     private final Headers storefront;
     private final Headers operator;
+    /** By shard. Asking the leader only saves a hop, so this may be stale or empty. */
+    private volatile Map<Integer, String> leaders = Map.of();
 
     Storefront(Target target) {
         nodes = new Servers("the cluster", target.nodes(), THREADS);
@@ -37,9 +42,11 @@ final class Storefront implements AutoCloseable {
 
     /** The cluster's account of itself. It is asked first, so a cluster that is down is reported at once. */
     JsonNode describe() throws IOException, InterruptedException {
-        Servers.Answer answer = nodes.get("/v1/cluster", operator, FIRST_CONTACT);
+        Servers.Answer answer = nodes.get("", "/v1/cluster", operator, FIRST_CONTACT);
         try {
-            return JsonMapper.shared().readTree(body(answer, "operator"));
+            JsonNode cluster = JsonMapper.shared().readTree(body(answer, "operator"));
+            leaders = leadersIn(cluster.path("nodes"));
+            return cluster;
         } catch (JacksonException e) {
             throw unreadable(answer, e);
         }
@@ -47,7 +54,8 @@ final class Storefront implements AutoCloseable {
 
     /** Has no order if the cluster says that there is none. */
     Exchange read(String customer, String id) throws IOException, InterruptedException {
-        Servers.Answer answer = nodes.get(ordersOf(customer) + "/" + Servers.escape(id), storefront, PATIENCE);
+        Servers.Answer answer =
+                nodes.get(leaderOf(customer), ordersOf(customer) + "/" + Servers.escape(id), storefront, PATIENCE);
         Exchange.Builder exchange =
                 record(customer, answer).setRead(Read.newBuilder().setOrderId(id));
         // A ledger may name a customer or an order that the API could never have had.
@@ -69,7 +77,7 @@ final class Storefront implements AutoCloseable {
         // A cursor that comes round again ends the walk, whose repeats the checks then find.
         for (String cursor = ""; cursors.add(cursor); cursor = pages.getLast().getNextCursor()) {
             String query = "?limit=" + PAGE + (cursor.isEmpty() ? "" : "&cursor=" + Servers.escape(cursor));
-            Servers.Answer answer = nodes.get(ordersOf(customer) + query, storefront, PATIENCE);
+            Servers.Answer answer = nodes.get(leaderOf(customer), ordersOf(customer) + query, storefront, PATIENCE);
             Exchange.Builder page = record(customer, answer)
                     .setList(ListPage.newBuilder()
                             .setLimit(PAGE)
@@ -88,6 +96,24 @@ final class Storefront implements AutoCloseable {
     @Override
     public void close() {
         nodes.close();
+    }
+
+    private String leaderOf(String customer) {
+        return leaders.getOrDefault(Buckets.shardOf(Buckets.of(customer), leaders.size()), "");
+    }
+
+    private static Map<Integer, String> leadersIn(JsonNode nodes) {
+        Map<Integer, String> leaders = new HashMap<>();
+        for (JsonNode node : nodes) {
+            for (JsonNode replica : node.path("replicas")) {
+                if (replica.path("service").asString("").equals("intake")) {
+                    JsonNode leader = nodes.path(replica.path("leader").asInt(-1));
+                    leaders.put(
+                            replica.path("shard").asInt(0), leader.path("url").asString(""));
+                }
+            }
+        }
+        return leaders;
     }
 
     private static String ordersOf(String customer) {
