@@ -2,15 +2,22 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
- * A row's key, whose first byte names its table. {@link ByteString} would not do: it compares a byte at a time, its hash
- * collides on counters, and a hash map can't defend itself against keys that are not comparable.
+ * A row's key, whose first byte names its table. {@link ByteString} would not do: it compares a byte at a time, and its
+ * hash collides on counters and on ids that somebody has chosen to.
  */
 public final class Key implements Comparable<Key> {
     static final int TABLES = 256;
+
+    /** Secret, so that nobody can choose keys that collide. No result depends on it, so simulations still repeat. */
+    private static final long SEED = new SecureRandom().nextLong();
+
+    private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private final byte[] bytes;
     private final int hash;
@@ -21,7 +28,25 @@ public final class Key implements Comparable<Key> {
             throw new IllegalArgumentException("A key needs at least the byte that names its table");
         }
         this.bytes = bytes;
-        this.hash = Checksum.of(bytes);
+        this.hash = hash(bytes);
+    }
+
+    private static int hash(byte[] bytes) {
+        ByteBuffer words = ByteBuffer.wrap(bytes);
+        long hash = SEED;
+        int at = 0;
+        for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+            hash = mix(hash ^ words.getLong(at));
+        }
+        long tail = 1;
+        for (; at < bytes.length; at++) {
+            tail = tail << Byte.SIZE | Byte.toUnsignedLong(bytes[at]);
+        }
+        return Long.hashCode(mix(hash ^ tail));
+    }
+
+    private static long mix(long word) {
+        return word * GOLDEN_RATIO ^ Math.unsignedMultiplyHigh(word, GOLDEN_RATIO);
     }
 
     public static Key of(ByteString bytes) {

@@ -4,10 +4,8 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -18,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * sorted only once it has been scanned.
  */
 final class Layer {
-    /** The objects around a row's bytes: its effect, key, value and place in the map. */
-    private static final int ROW_OVERHEAD_BYTES = 140;
-
     private static final class Table {
-        final Map<Key, Effect> rows = new HashMap<>();
+        final RowMap rows = new RowMap();
 
         @Nullable
         NavigableSet<Key> sorted;
@@ -38,22 +33,25 @@ final class Layer {
     private final @Nullable Table[] tables = new Table[Key.TABLES];
     private final List<Range> ranges = new ArrayList<>();
     private long heapBytes;
+    // These count effects, and may wrap. A row is stamped with the count at which it was added.
+    private int added;
+    private int retired;
 
     long heapBytes() {
         return heapBytes;
     }
 
-    /** The effect on this very key. */
-    @Nullable
-    Effect row(Key key) {
+    /** The kind of the effect on this very key. */
+    Effect.@Nullable Kind kind(Key key) {
         Table table = tables[key.table()];
-        return table == null ? null : table.rows.get(key);
+        return table == null ? null : table.rows.kind(key);
     }
 
     /** The effect that decides this key, which may be a deleted range, or null if a lower layer decides it. */
     @Nullable
     Effect find(Key key) {
-        Effect row = row(key);
+        Table table = tables[key.table()];
+        Effect row = table == null ? null : table.rows.get(key);
         if (row != null) {
             return row;
         }
@@ -69,6 +67,7 @@ final class Layer {
     }
 
     void add(Effect effect) {
+        added++;
         Table table = tables[effect.key().table()];
         if (table == null) {
             table = new Table();
@@ -76,20 +75,22 @@ final class Layer {
         }
         if (effect.kind() == Effect.Kind.DELETE_RANGE) {
             Range range = new Range(effect, Key.of(effect.value()));
-            table.rows.keySet().stream().filter(range::holds).toList().forEach(this::remove);
+            table.rows.keys().stream().filter(range::holds).forEach(this::remove);
             ranges.add(range);
             return;
         }
-        Effect old = table.rows.put(effect.key(), effect);
-        heapBytes += heapBytesOf(effect) - (old == null ? 0 : heapBytesOf(old));
-        if (old == null && table.sorted != null) {
+        heapBytes -= table.rows.heapBytes();
+        if (table.rows.put(effect, added) && table.sorted != null) {
             table.sorted.add(effect.key());
         }
+        heapBytes += table.rows.heapBytes();
     }
 
     void remove(Key key) {
         Table table = Objects.requireNonNull(tables[key.table()]);
-        heapBytes -= heapBytesOf(Objects.requireNonNull(table.rows.remove(key)));
+        heapBytes -= table.rows.heapBytes();
+        table.rows.remove(key);
+        heapBytes += table.rows.heapBytes();
         if (table.rows.isEmpty()) {
             table.sorted = null;
         } else if (table.sorted != null) {
@@ -98,11 +99,11 @@ final class Layer {
     }
 
     /** Drops the oldest effect that was added, unless a later one has replaced it. */
-    @SuppressWarnings("ReferenceEquality") // A later effect that is merely equal must stay.
     void retire(Effect oldest) {
+        retired++;
         if (oldest.kind() == Effect.Kind.DELETE_RANGE) {
             ranges.removeFirst();
-        } else if (row(oldest.key()) == oldest) {
+        } else if (Objects.requireNonNull(tables[oldest.key().table()]).rows.hasStamp(oldest.key(), retired)) {
             remove(oldest.key());
         }
     }
@@ -112,7 +113,7 @@ final class Layer {
         List<Effect> effects = new ArrayList<>();
         for (Table table : tables) {
             if (table != null) {
-                effects.addAll(table.rows.values());
+                effects.addAll(table.rows.effects());
             }
         }
         effects.sort(Comparator.comparing(Effect::key));
@@ -127,7 +128,7 @@ final class Layer {
             return below;
         }
         if (table.sorted == null) {
-            table.sorted = new TreeSet<>(table.rows.keySet());
+            table.sorted = new TreeSet<>(table.rows.keys());
         }
         return new Merged(table.rows, table.sorted, below, to);
     }
@@ -141,12 +142,8 @@ final class Layer {
         return null;
     }
 
-    private static int heapBytesOf(Effect effect) {
-        return ROW_OVERHEAD_BYTES + effect.sizeBytes();
-    }
-
     private final class Merged implements Cursor {
-        private final Map<Key, Effect> rows;
+        private final RowMap rows;
         private final NavigableSet<Key> sorted;
         private final Cursor below;
         private final Key to;
@@ -156,7 +153,7 @@ final class Layer {
         /** The current row, unless that comes from below. */
         private @Nullable Effect current;
 
-        Merged(Map<Key, Effect> rows, NavigableSet<Key> sorted, Cursor below, Key to) {
+        Merged(RowMap rows, NavigableSet<Key> sorted, Cursor below, Key to) {
             this.rows = rows;
             this.sorted = sorted;
             this.below = below;

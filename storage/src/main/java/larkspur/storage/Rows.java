@@ -71,16 +71,17 @@ public final class Rows {
     }
 
     private void put(Effect effect) {
-        Effect old = recent.row(effect.key());
-        recent.add(old == null ? effect : new Effect(isNew(old) ? Kind.INSERT : Kind.PUT, old.key(), effect.value()));
+        Kind old = recent.kind(effect.key());
+        Kind kind = old == Kind.INSERT ? Kind.INSERT : Kind.PUT;
+        recent.add(old == null ? effect : new Effect(kind, effect.key(), effect.value()));
     }
 
     private void delete(Effect effect) {
         Key key = effect.key();
-        Effect old = recent.row(key);
-        if (isNew(old)) {
+        Kind old = recent.kind(key);
+        if (old == Kind.INSERT) {
             recent.remove(key);
-        } else if (stage == Stage.FROZEN && isNew(frozen.row(key))) {
+        } else if (stage == Stage.FROZEN && frozen.kind(key) == Kind.INSERT) {
             frozen.remove(key);
             if (old != null) {
                 recent.remove(key);
@@ -88,10 +89,6 @@ public final class Rows {
         } else {
             recent.add(effect);
         }
-    }
-
-    private static boolean isNew(@Nullable Effect row) {
-        return row != null && row.kind() == Kind.INSERT;
     }
 
     public void freeze() {
