@@ -8,6 +8,7 @@ import java.util.function.Function;
 import larkspur.platform.Loop;
 import larkspur.replication.StoreId;
 import larkspur.rules.Answerer;
+import larkspur.saga.v1.Question;
 import larkspur.saga.v1.Response.Trouble;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,12 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         } else {
             new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble).run();
         }
+    }
+
+    /** Whether this term has had the question before. From now on it has. */
+    boolean isRepeat(StoreId store, Question question) {
+        Reign reign = reigns.apply(store);
+        return reign != null && !reign.questions().add(question);
     }
 
     private boolean mustShed(Reign reign, Q request) {

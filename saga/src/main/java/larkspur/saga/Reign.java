@@ -29,6 +29,7 @@ final class Reign implements Store.Leader {
     private final Inbox inbox;
     private final Watchers watchers;
     private final Failures failures;
+    private final Questions questions = new Questions();
     private final @Nullable Dispatcher dispatcher;
     private boolean current = true;
     private boolean sealRequested;
@@ -142,6 +143,10 @@ final class Reign implements Store.Leader {
 
     Watchers watchers() {
         return watchers;
+    }
+
+    Questions questions() {
+        return questions;
     }
 
     Dispatcher dispatcher() {

@@ -21,6 +21,10 @@ import larkspur.saga.v1.SagaMessage;
 /**
  * Takes requests to the leader of a service's shard, here or on another node. While the leader changes it holds them, and
  * then sends again those that may be repeated, so that a failover costs clients time rather than an error.
+ *
+ * <p>A refusal promises that a write had no effect, so no stray copy of the write may be served after it. A write is
+ * therefore addressed to one term, which takes it at most once, and only the reply of the latest term that was asked counts.
+ * By the time that term replies, no earlier one can commit.
  */
 public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** Longer than a failover. */
@@ -42,7 +46,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final Answerer<Q, R> service;
     private final Desk<Q, R> desk;
     private final Map<Integer, Route> routes = new HashMap<>();
-    /** Starts at random, so that a reply to this node's previous life matches nothing. */
+    /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
+    private final long life;
+
     private long lastId;
 
     private int pendingCount;
@@ -53,7 +59,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         this.post = post;
         this.service = service;
         this.desk = desk;
-        this.lastId = world.random().nextLong();
+        this.life = world.random().nextLong();
+        this.lastId = life;
     }
 
     /** Calls one of the two callbacks, once. {@code wait} is how long the request may wait for a change. */
@@ -67,8 +74,18 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     void serve(int fromNode, StoreId store, Question question) {
-        Consumer<Response.Builder> respond = response ->
-                post.send(fromNode, store, SagaMessage.newBuilder().setResponse(response.setId(question.getId())));
+        Consumer<Response.Builder> respond = response -> post.send(
+                fromNode,
+                store,
+                SagaMessage.newBuilder()
+                        .setResponse(response.setId(question.getId()).setTerm(question.getTerm())));
+        if (question.hasTerm() && !leads(store, question.getTerm())) {
+            respond.accept(Response.newBuilder().setTrouble(Trouble.NOT_LEADER));
+            return;
+        }
+        if (question.hasTerm() && desk.isRepeat(store, question)) {
+            return;
+        }
         desk.serve(
                 store,
                 Bytes.decode(service.requests(), question.getRequest()),
@@ -80,7 +97,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     void take(int shard, Response response) {
         Route route = routes.get(shard);
         Pending pending = route == null ? null : route.pending.get(response.getId());
-        if (pending == null) {
+        if (pending == null || !pending.heeds(response.getTerm())) {
             return;
         }
         if (response.hasReply()) {
@@ -88,6 +105,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         } else {
             pending.trouble(response.getTrouble());
         }
+    }
+
+    private boolean leads(StoreId store, int term) {
+        Leadership leader = post.leadership(store);
+        return leader.node() == world.node() && leader.term() == term;
     }
 
     /** The requests on their way to one shard, and the leader that they were sent to. */
@@ -109,6 +131,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 sweeping = true;
                 leader = post.leadership(store);
                 heardNanos = loop.nanoTime();
+                if (leader.term() == 0) {
+                    post.doubt(store);
+                }
                 loop.schedule(SWEEP_PERIOD, this::sweep);
             }
             pendingCount++;
@@ -141,11 +166,16 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
         private final Loop.Timer deadline;
+        private final boolean writes;
+        /** A guess at the leader has term 0, which is not enough for a write. */
+        private int latestTerm = 1;
+
         private boolean mayHaveBeenServed;
 
         Pending(Route route, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
             this.route = route;
             this.request = request;
+            this.writes = service.isSheddable(request) || !service.isRepeatable(request);
             this.waitUntilNanos = wait.isZero() ? 0 : loop.nanoTime() + wait.toNanos();
             this.onReply = onReply;
             this.onFailure = onFailure;
@@ -153,20 +183,42 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         }
 
         void send() {
+            int term = route.leader.term();
+            if (writes && term < latestTerm) {
+                route.turnedAway.add(this);
+                return;
+            }
+            latestTerm = term;
             mayHaveBeenServed = true;
             long waitNanos = waitUntilNanos == 0 ? 0 : Math.max(0, waitUntilNanos - loop.nanoTime());
-            if (route.leader.node() == world.node()) {
-                desk.serve(route.store, request, waitNanos, this::reply, this::trouble);
+            if (route.leader.node() == world.node() && (!writes || leads(route.store, term))) {
+                desk.serve(
+                        route.store,
+                        request,
+                        waitNanos,
+                        reply -> {
+                            if (heeds(term)) {
+                                reply(reply);
+                            }
+                        },
+                        this::trouble);
             } else {
                 Question.Builder question = Question.newBuilder()
                         .setId(id)
                         .setRequest(request.toByteString())
                         .setWaitMillis((int) (waitNanos / 1_000_000));
+                if (writes) {
+                    question.setTerm(term).setAsker(life);
+                }
                 post.send(
                         route.leader.node(),
                         route.store,
                         SagaMessage.newBuilder().setQuestion(question));
             }
+        }
+
+        boolean heeds(int term) {
+            return !writes || term == latestTerm;
         }
 
         void sendAgain() {

@@ -145,8 +145,33 @@ class SagaTest {
         overloaded = true;
         List<Object> answers = new ArrayList<>();
         client.get(source).ask(0, StringValue.of("emit"), Duration.ZERO, answers::add, answers::add);
+        simulation.runUntil(() -> !answers.isEmpty(), Duration.ofSeconds(5));
         assertThat(ask(source, "emitted")).isZero();
         assertThat(answers).containsExactly(Requests.Failure.OVERLOADED);
+    }
+
+    @Test
+    void aWriteThatTheNetworkRepeatsIsServedOnce() {
+        start(1);
+        simulation.network().set(new Conditions(Duration.ofMillis(1), Duration.ofMillis(20), 0, 1));
+        emitFor(100);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(acknowledged).hasSize(100);
+        assertThat(ask(source, "emitted")).isEqualTo(100);
+    }
+
+    @Test
+    void aWriteThatOutlivesItsTermIsNotServedByTheNext() {
+        start(1);
+        emitFor(1);
+        simulation.runFor(Duration.ofSeconds(1));
+        simulation.network().set(new Conditions(Duration.ofSeconds(5), Duration.ZERO, 0, 0));
+        emitFor(1);
+        simulation.network().set(Conditions.CALM);
+        cluster.kill(0);
+        cluster.start(0);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(ask(source, "emitted")).isOne();
     }
 
     private void start(long seed) {
