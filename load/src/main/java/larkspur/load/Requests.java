@@ -17,14 +17,14 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Between the history's exchanges and the HTTP API. What is sent is made from what is recorded, so the two can't differ. */
-final class Requests {
+public final class Requests {
     private Requests() {}
 
-    static Headers bearer(String key) {
+    public static Headers bearer(String key) {
         return Headers.of("authorization", "Bearer " + key);
     }
 
-    static HttpRequest toHttp(Exchange exchange, Headers bearer) {
+    public static HttpRequest toHttp(Exchange exchange, Headers bearer) {
         String orders = "/v1/customers/" + exchange.getCustomer() + "/orders";
         return switch (exchange.getRequestCase()) {
             case PLACE ->
@@ -47,7 +47,7 @@ final class Requests {
         };
     }
 
-    static void addAnswer(HttpClient.Result result, Exchange.Builder exchange) {
+    public static void addAnswer(HttpClient.Result result, Exchange.Builder exchange) {
         switch (result) {
             case HttpClient.NotSent(String cause) -> exchange.setFailure("not sent: " + cause);
             case HttpClient.InDoubt(String cause) -> exchange.setFailure(cause);

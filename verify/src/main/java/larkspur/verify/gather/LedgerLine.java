@@ -13,7 +13,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A line of {@code GET /sim/ledger}. The contents of a call that the provider found invalid may be anything. */
-record LedgerLine(
+public record LedgerLine(
         int v,
         long seq,
         @Nullable String order,
@@ -27,7 +27,7 @@ record LedgerLine(
         @Nullable String trackingNumber,
         @Nullable JsonNode contents) {
 
-    static final ObjectReader READER = JsonMapper.builder()
+    public static final ObjectReader READER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build()
             .readerFor(LedgerLine.class);
@@ -42,7 +42,7 @@ record LedgerLine(
         }
     }
 
-    Call toCall() throws IOException {
+    public Call toCall() throws IOException {
         requireKnown(v);
         Call.Builder call = Call.newBuilder()
                 .setSeq(seq)
