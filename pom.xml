@@ -27,6 +27,7 @@
     <module>simulators</module>
     <module>load</module>
     <module>verify</module>
+    <module>simulation</module>
     <module>cli</module>
   </modules>
 

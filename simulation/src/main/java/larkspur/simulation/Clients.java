@@ -1,0 +1,132 @@
+package larkspur.simulation;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import larkspur.load.Requests;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Read;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.Simulation;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Sends each request to a node at random, and records the history that the checks read. */
+final class Clients {
+    private static final Headers STOREFRONT = Requests.bearer(Fleet.STOREFRONT_KEY);
+    private static final Headers OPERATOR = Requests.bearer(Fleet.OPERATOR_KEY);
+
+    /** Longer than a node holds a request. */
+    private static final Duration PATIENT = Duration.ofSeconds(10);
+
+    /** Anything else, such as a 400 or a 500, is a bug whatever has failed. */
+    private static final Set<Integer> EXPECTED_STATUSES = Set.of(200, 202, 404, 409, 422, 503);
+
+    private final Story story;
+    private final Cues cues;
+    private final Dice dice;
+    private final List<HttpClient> connections;
+    private final List<Exchange> history = new ArrayList<>();
+    private final Map<String, SeenOrder> latest = new LinkedHashMap<>();
+
+    Clients(Plan plan, Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet) {
+        this.story = story;
+        this.cues = cues;
+        this.dice = new Dice(simulation.newRandom());
+        this.connections = plan.nodeNumbers().stream()
+                .map(node -> wire.connect(simulation.loop(), () -> fleet.server(node)))
+                .toList();
+    }
+
+    static Exchange.Builder reading(SeenOrder order) {
+        return Exchange.newBuilder()
+                .setCustomer(order.getCustomer())
+                .setRead(Read.newBuilder().setOrderId(order.getId()));
+    }
+
+    List<Exchange> history() {
+        return history;
+    }
+
+    /** Each order that any answer has shown, as the last one did. */
+    List<SeenOrder> orders() {
+        return List.copyOf(latest.values());
+    }
+
+    /** Places, reads or lists. */
+    void shop(Exchange.Builder asked, Consumer<Exchange> then) {
+        record(asked, Requests.toHttp(asked.build(), STOREFRONT), then);
+    }
+
+    void awaitChange(SeenOrder order, Duration wait, Consumer<Exchange> then) {
+        String query = "?after_version=" + order.getVersion() + "&wait=" + wait.toMillis() + "ms";
+        record(reading(order), HttpRequest.get(pathOf(order) + query, STOREFRONT), then);
+    }
+
+    /** Replays or cancels an order. The answer shows it, and so counts as a read. */
+    void intervene(String verb, SeenOrder order) {
+        story.tell(story.micros(), () -> "an operator asks to " + verb + " " + order.getId());
+        record(reading(order), HttpRequest.post(pathOf(order) + "/" + verb, OPERATOR, new byte[0]), answered -> {
+            if (answered.getHttpStatus() != 0) {
+                story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
+            }
+        });
+    }
+
+    /** Any other request of an operator's. The callback gets null unless it succeeded. */
+    void operate(String method, String target, String json, Consumer<@Nullable JsonNode> then) {
+        send(
+                dice.below(connections.size()),
+                HttpRequest.of(method, target, OPERATOR, json.getBytes(StandardCharsets.UTF_8)),
+                result -> then.accept(
+                        result instanceof HttpResponse response && response.status() / 100 == 2
+                                ? JsonMapper.shared().readTree(response.body())
+                                : null));
+    }
+
+    private void record(Exchange.Builder asked, HttpRequest request, Consumer<Exchange> then) {
+        int node = dice.below(connections.size());
+        Exchange.Builder exchange = asked.clone().setNode("node " + node).setSentMicros(story.micros());
+        // Until its answer comes it is on record as unanswered, since it may have had its effect.
+        int place = history.size();
+        history.add(exchange.build());
+        send(node, request, result -> {
+            Requests.addAnswer(result, exchange.setAnsweredMicros(story.micros()));
+            for (SeenOrder.Builder order : exchange.getOrdersBuilderList()) {
+                latest.put(
+                        order.getId(),
+                        order.setAcceptedMicros(Fleet.trueMicros(order.getAcceptedMicros()))
+                                .build());
+            }
+            if (exchange.hasPlace() && exchange.getHttpStatus() == 202) {
+                cues.happened(Cues.Moment.ACCEPTED_AN_ORDER, node);
+            }
+            history.set(place, exchange.build());
+            then.accept(history.get(place));
+        });
+    }
+
+    private void send(int node, HttpRequest request, Consumer<HttpClient.Result> then) {
+        Duration timeout = dice.chance(0.1) ? dice.millis(1, 1000) : PATIENT;
+        connections.get(node).send(request, timeout, result -> {
+            if (result instanceof HttpResponse response && !EXPECTED_STATUSES.contains(response.status())) {
+                throw new AssertionError(request.target() + " was answered " + response.text());
+            }
+            then.accept(result);
+        });
+    }
+
+    private static String pathOf(SeenOrder order) {
+        return "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId();
+    }
+}

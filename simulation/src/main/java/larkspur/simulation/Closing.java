@@ -1,0 +1,140 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.load.v1.Exchange;
+import larkspur.verify.checks.Terms;
+import tools.jackson.databind.JsonNode;
+
+/** After the faults: lets the cluster come to rest, replays what is parked once, and has every promise judged. */
+final class Closing {
+    /** Over twice the longest back-off. */
+    private static final Duration SETTLING_TIME = Duration.ofMinutes(3);
+
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** A provider may execute a call this long after its caller gave up. */
+    private static final Duration LATEST_EFFECT = Duration.ofSeconds(4);
+
+    private final World world;
+    private final List<String> failures;
+    private final List<Long> replaysOfEverything = new ArrayList<>();
+
+    private Closing(World world, List<String> failures) {
+        this.failures = failures;
+        this.world = world;
+    }
+
+    /** Adds what is broken to the list, in words. */
+    static void run(World world, List<String> failures) {
+        Closing closing = new Closing(world, failures);
+        closing.settle();
+        closing.judge();
+    }
+
+    private void settle() {
+        world.shoppers.stopPlacing();
+        world.providers.answerAtOnce();
+        if (!comeToRest()) {
+            return;
+        }
+        List<String> unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
+        JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
+        letters.forEach(Operators::requireExplained);
+        if (!letters.isEmpty()) {
+            world.story.tell("everything that is parked is replayed");
+            world.story.count("runs that ended with a replay", 1);
+            replaysOfEverything.add(world.story.micros());
+            operate("POST", "/v1/replays", "{}");
+            comeToRest();
+            unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
+        }
+        failures.addAll(unfinished);
+    }
+
+    /** A bulk job leaves no trace between its steps, so the cluster must be found at rest twice in a row. */
+    private boolean comeToRest() {
+        boolean wasAtRest = false;
+        for (long polls = SETTLING_TIME.dividedBy(POLL); polls > 0; polls--) {
+            world.simulation.runFor(POLL);
+            boolean atRest = unrest().isEmpty();
+            if (atRest && wasAtRest) {
+                return true;
+            }
+            wasAtRest = atRest;
+        }
+        failures.add("Not at rest after " + SETTLING_TIME.toSeconds() + " s: " + unrest());
+        return false;
+    }
+
+    private List<String> unrest() {
+        List<String> unrest = world.fleet.leaders().leftIn(Leaders.UNDER_WAY);
+        for (int node : world.plan.nodeNumbers()) {
+            if (!world.fleet.isAlive(node)) {
+                unrest.add("node " + node + " is down");
+            }
+            world.fleet.cluster().stores(node).status().stream()
+                    .filter(replica -> !replica.ready())
+                    .forEach(replica -> unrest.add("node " + node + " has " + replica));
+        }
+        if (world.wire.isTravelling()) {
+            unrest.add("a request is still on its way");
+        }
+        return unrest;
+    }
+
+    private void judge() {
+        world.shoppers.stopLooking();
+        world.simulation.runFor(LATEST_EFFECT);
+        List<Exchange> history = List.copyOf(world.clients.history());
+        List<Exchange> audit = new ArrayList<>();
+        for (String customer : world.shoppers.customers()) {
+            audit.addAll(world.<List<Exchange>>insist(
+                    "a list",
+                    then -> world.shoppers.walk(
+                            customer,
+                            100,
+                            pages -> then.accept(pages.getLast().getHttpStatus() == 200 ? pages : null))));
+        }
+        checkBacklog(audit.stream().mapToLong(Exchange::getOrdersCount).sum());
+        Evidence evidence = new Evidence(history, audit, world.providers.calls());
+        // A refusal shows that one shard has its share, whatever the others have.
+        Terms.BacklogLimit limit = new Terms.BacklogLimit(world.plan.backlogLimit() / world.plan.shards(), 0);
+        failures.addAll(evidence.judge(
+                new Terms(
+                        Duration.ZERO,
+                        false,
+                        world.plan.retryBudget(),
+                        limit,
+                        replaysOfEverything,
+                        world.providers.stock()),
+                world.story));
+    }
+
+    /** The counts that admit orders are kept apart from the orders, and so could drift. */
+    private void checkBacklog(long orders) {
+        JsonNode backlog = world.<JsonNode>insist(
+                "its status",
+                then -> world.clients.operate(
+                        "GET",
+                        "/v1/cluster",
+                        "",
+                        status -> then.accept(
+                                status != null
+                                                && status.at("/backlog/unanswered_shards")
+                                                        .isEmpty()
+                                        ? status.get("backlog")
+                                        : null)));
+        if (backlog.get("accepted").asLong() != orders
+                || Stream.of("moving", "stuck", "finishing", "dead_letters")
+                        .anyMatch(count -> backlog.get(count).asLong() != 0)) {
+            failures.add("With " + orders + " orders listed, the backlog reads " + backlog);
+        }
+    }
+
+    private JsonNode operate(String method, String target, String json) {
+        return world.insist(target, then -> world.clients.operate(method, target, json, then));
+    }
+}

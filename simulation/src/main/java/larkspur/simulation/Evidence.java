@@ -1,0 +1,102 @@
+package larkspur.simulation;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import larkspur.load.v1.Exchange;
+import larkspur.verify.checks.Findings;
+import larkspur.verify.checks.Judge;
+import larkspur.verify.checks.Promise;
+import larkspur.verify.checks.Terms;
+import larkspur.verify.evidence.CustomerEvidence;
+import larkspur.verify.v1.Call;
+
+/** What the clients were told and what the providers did, for the checks of {@code verify}. */
+record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) {
+    /** Returns the broken promises. The life of the first order that one names is added to the story. */
+    List<String> judge(Terms terms, Story story) {
+        Map<String, String> owners = new LinkedHashMap<>();
+        Stream.concat(history.stream(), audit.stream())
+                .flatMap(exchange -> exchange.getOrdersList().stream())
+                .forEach(order -> owners.putIfAbsent(order.getId(), order.getCustomer()));
+        calls.stream()
+                .filter(call -> !call.getCustomer().isEmpty())
+                .forEach(call -> owners.putIfAbsent(call.getOrder(), call.getCustomer()));
+        var histories = history.stream().collect(Collectors.groupingBy(Exchange::getCustomer));
+        var ledgers =
+                calls.stream().collect(Collectors.groupingBy(call -> owners.getOrDefault(call.getOrder(), "nobody")));
+        var audits = audit.stream().collect(Collectors.groupingBy(Exchange::getCustomer));
+
+        Judge judge = new Judge(terms);
+        Stream.concat(audits.keySet().stream(), ledgers.keySet().stream())
+                .distinct()
+                .sorted()
+                .forEach(customer -> judge.judge(CustomerEvidence.of(
+                        customer,
+                        histories.getOrDefault(customer, List.of()),
+                        audits.getOrDefault(customer, List.of()),
+                        ledgers.getOrDefault(customer, List.of()))));
+        Findings findings = judge.conclude();
+        List<String> broken = new ArrayList<>();
+        for (Promise promise : findings.broken()) {
+            broken.add(promise + " (" + promise.title + "): "
+                    + findings.examples(promise).getFirst());
+        }
+        if (!judge.census().byHand().isEmpty()) {
+            broken.add("Orders that nobody placed: " + judge.census().byHand());
+        }
+        count(judge, findings, story);
+        broken.stream()
+                .flatMap(text -> owners.keySet().stream().filter(text::contains))
+                .findFirst()
+                .ifPresent(order -> tell(order, story));
+        return broken;
+    }
+
+    private void count(Judge judge, Findings findings, Story story) {
+        judge.census().recorded().forEach((status, orders) -> story.count("orders " + status, orders));
+        story.count("orders that no 202 named", judge.census().resolved());
+        story.count("sightings", findings.checked(Promise.P6));
+        story.count("sightings of stuck orders", findings.checked(Promise.P12));
+        calls.forEach(call -> story.count("calls " + call.getResult(), 1));
+        history.stream()
+                .filter(Exchange::hasPlace)
+                .forEach(place ->
+                        story.count("placing answered " + place.getHttpStatus() + " " + place.getProblem(), 1));
+    }
+
+    private void tell(String id, Story story) {
+        for (Call call : calls) {
+            if (call.getOrder().equals(id)) {
+                story.tell(
+                        call.getExecutedMicros(),
+                        () -> "    provider: %s %s: %s"
+                                .formatted(
+                                        call.getOperation(),
+                                        (call.getKey() + " " + call.getOf())
+                                                .replace(id, "…")
+                                                .strip(),
+                                        call.getResult()));
+            }
+        }
+        Stream.concat(history.stream(), audit.stream())
+                .forEach(exchange -> exchange.getOrdersList().stream()
+                        .filter(order -> order.getId().equals(id))
+                        .forEach(order -> story.tell(
+                                exchange.getAnsweredMicros(),
+                                () -> "    %s shows version %d: %s at %s, replays %d, attempt %d, hold %s, %s %s"
+                                        .formatted(
+                                                exchange.getNode(),
+                                                order.getVersion(),
+                                                order.getStatus(),
+                                                order.getStep(),
+                                                order.getReplays(),
+                                                order.getAttempt(),
+                                                order.getHold(),
+                                                order.getCharge(),
+                                                order.getReason()))));
+    }
+}

@@ -1,0 +1,30 @@
+package larkspur.simulation;
+
+/** The kinds of trouble in a schedule. {@link Storm} plays them. */
+enum Fault {
+    KILL,
+    /** SIGTERM: it hands its leaderships on first. */
+    STOP,
+    POWER_LOSS,
+    /** In the middle of a task, at one of its writes, syncs, renames or deletes. */
+    POWER_LOSS_AT_A_WRITE,
+    POWER_LOSS_EVERYWHERE,
+    WIPED_DISK,
+    ROLLED_BACK_DISK,
+    PAUSE,
+    ISOLATION,
+    ONE_WAY_PARTITION,
+    /** Between nodes, packets are lost, repeated and overtaken. */
+    ROUGH_NETWORK,
+    /** Requests and answers are lost and late, between clients, nodes and providers. */
+    ROUGH_HTTP,
+    CLOCK_STEP,
+    OVERLOAD,
+    POISON,
+    /** One provider refuses or hangs, for everyone. */
+    PROVIDER_OUTAGE,
+    /** Any of the simulators' faults, for some operations or orders. */
+    PROVIDER_FAULTS,
+    PROVIDER_CAPACITY,
+    PROVIDER_400
+}

@@ -1,0 +1,124 @@
+package larkspur.simulation;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import larkspur.replication.Store;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.rules.Bytes;
+import larkspur.testkit.SimulatedProcess;
+import org.jspecify.annotations.Nullable;
+
+/** The view from inside: the rows of each store, as its newest leader has them. */
+final class Leaders {
+    /** Tables that hold work which goes on by itself. */
+    static final SortedMap<Character, String> UNDER_WAY =
+            new TreeMap<>(Map.of('O', "outbox batches", 'T', "tasks", 'F', "events to try again"));
+
+    /** Tables that hold something only while an order is unfinished. */
+    static final SortedMap<Character, String> UNFINISHED = new TreeMap<>(
+            Map.of('P', "parked events", 's', "rows of a step", 'k', "keys of open orders", 'd', "dead letters"));
+
+    private static final class Term implements Store.Leader {
+        final int number;
+        final SimulatedProcess process;
+        final Store store;
+        final Store.Leader service;
+        boolean deposed;
+
+        Term(int number, SimulatedProcess process, Store store, Store.Leader service) {
+            this.number = number;
+            this.process = process;
+            this.store = store;
+            this.service = service;
+        }
+
+        @Override
+        public void sealing() {
+            service.sealing();
+        }
+
+        @Override
+        public void deposed() {
+            deposed = true;
+            service.deposed();
+        }
+    }
+
+    private final Plan plan;
+    private final Plant plant;
+    private final Story story;
+    private final Cues cues;
+    private final Map<StoreId, Term> newest = new HashMap<>();
+
+    Leaders(Plan plan, Plant plant, Story story, Cues cues) {
+        this.plan = plan;
+        this.plant = plant;
+        this.story = story;
+        this.cues = cues;
+    }
+
+    /** The same stores, which now report each term that they serve. */
+    Stores watch(SimulatedProcess process, Stores stores) {
+        return new Stores() {
+            @Override
+            public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
+                stores.open(id, nodes, store -> {
+                    int number = Objects.requireNonNull(stores.leadership(id)).term();
+                    Term term = new Term(number, process, store, onLeading.apply(plant.store(store, process.loop())));
+                    // A node that was frozen may begin to serve a term that is long over.
+                    newest.merge(id, term, (known, _) -> known.number > number ? known : term);
+                    story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
+                    story.count("terms served", 1);
+                    cues.happened(Cues.Moment.BEGAN_TO_LEAD, process.node());
+                    return term;
+                });
+            }
+
+            @Override
+            public @Nullable Leadership leadership(StoreId id) {
+                return stores.leadership(id);
+            }
+
+            @Override
+            public List<ReplicaStatus> status() {
+                return stores.status();
+            }
+
+            @Override
+            public void handOver(Runnable done) {
+                stores.handOver(done);
+            }
+        };
+    }
+
+    /** Names the stores that have no leader, or have rows in these tables. */
+    List<String> leftIn(SortedMap<Character, String> tables) {
+        List<String> left = new ArrayList<>();
+        for (int shard = 0; shard < plan.shards(); shard++) {
+            for (String service : Plan.SERVICES) {
+                StoreId id = new StoreId(service, shard);
+                Term term = newest.get(id);
+                if (term == null || term.deposed || !term.process.isAlive()) {
+                    left.add(id + " has no leader");
+                    continue;
+                }
+                tables.forEach((table, contents) -> {
+                    ByteString from = Bytes.ofByte(table);
+                    term.store.scan(from, from.concat(Bytes.of(-1, -1)), (_, _) -> {
+                        left.add(id + " still has " + contents);
+                        return false;
+                    });
+                });
+            }
+        }
+        return left;
+    }
+}

@@ -1,0 +1,112 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Operators who don't talk to each other, and replay and cancel while the faults go on. */
+final class Operators {
+    static final String DEAD_LETTERS = "/v1/dead-letters?limit=100";
+
+    private final Loop loop;
+    private final Dice dice;
+    private final Story story;
+    private final Clients clients;
+    private final double cancelShare;
+    private final Duration longestRest;
+    private boolean working = true;
+
+    Operators(Loop loop, Dice dice, Story story, Clients clients) {
+        this.loop = loop;
+        this.dice = dice;
+        this.story = story;
+        this.clients = clients;
+        this.cancelShare = dice.oneOf(0.0, 0.15, 0.5);
+        this.longestRest = Duration.ofMillis(dice.oneOf(200, 1000, 5000));
+    }
+
+    void start() {
+        loop.schedule(dice.upTo(longestRest), () -> {
+            if (working) {
+                act();
+                start();
+            }
+        });
+    }
+
+    void stop() {
+        working = false;
+    }
+
+    /** A rule that throws only parks its event, and a replay may then hide the bug. So each letter must have a cause. */
+    static void requireExplained(JsonNode letter) {
+        String error = letter.get("error").asString();
+        boolean blamesTheRules =
+                letter.get("reason").asString().equals("processing_error") || error.contains("Exception");
+        if (blamesTheRules && !error.contains("a drill") && !error.endsWith("was answered 400")) {
+            throw new AssertionError("No fault explains the dead letter " + letter);
+        }
+    }
+
+    private void act() {
+        List<SeenOrder> orders = clients.orders();
+        switch (dice.below(6)) {
+            case 0 -> startJob();
+            case 1 -> {
+                if (!orders.isEmpty()) {
+                    race(dice.pick(orders));
+                }
+            }
+            default -> clients.operate("GET", DEAD_LETTERS, "", this::workThrough);
+        }
+    }
+
+    private void workThrough(@Nullable JsonNode page) {
+        if (page == null) {
+            return;
+        }
+        for (JsonNode letter : page.get("dead_letters")) {
+            requireExplained(letter);
+            if (dice.chance(0.4)) {
+                race(SeenOrder.newBuilder()
+                        .setCustomer(letter.get("customer").asString())
+                        .setId(letter.get("order").asString())
+                        .build());
+            }
+        }
+    }
+
+    private void race(SeenOrder order) {
+        for (int request = dice.between(1, 3); request > 0; request--) {
+            later(() -> clients.intervene(dice.chance(cancelShare) ? "cancel" : "replay", order));
+        }
+    }
+
+    private void startJob() {
+        String path = dice.chance(cancelShare) ? "/v1/cancellations" : "/v1/replays";
+        String filter = dice.chance(0.6) ? "{}" : "{\"service\":\"" + dice.pick(Plan.SERVICES) + "\"}";
+        story.tell("an operator posts " + filter + " to " + path);
+        clients.operate("POST", path, filter, job -> {
+            if (job != null) {
+                story.count(
+                        "jobs in " + path + " that matched",
+                        Math.min(1, job.get("matched").asLong()));
+                if (dice.chance(0.2)) {
+                    later(() ->
+                            clients.operate("POST", path + "/" + job.get("id").asString() + "/stop", "", _ -> {}));
+                }
+            }
+        });
+    }
+
+    private void later(Runnable request) {
+        loop.schedule(dice.millis(0.1, 500), () -> {
+            if (working) {
+                request.run();
+            }
+        });
+    }
+}

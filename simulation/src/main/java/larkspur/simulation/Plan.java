@@ -1,0 +1,103 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.replication.Limits;
+
+/**
+ * What is fixed for a whole run. Each seed gets only some kinds of fault, because a run with all of them rarely stays up long
+ * enough to reach a deep state.
+ *
+ * @param storm how long orders are placed and faults are played
+ */
+record Plan(
+        int nodes,
+        int shards,
+        Map<String, List<Integer>> serviceNodes,
+        long backlogLimit,
+        Duration retryBudget,
+        Duration callTimeout,
+        Limits storage,
+        int customers,
+        int orders,
+        Duration storm,
+        List<Fault> faults) {
+
+    static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
+
+    /** A node that is away for a few seconds needs a snapshot. */
+    private static final Limits TINY_LOG = new Limits(8 << 10, 4, 64 << 10, Duration.ofSeconds(1), 4 << 10, 4 << 20);
+
+    private static final Limits SMALL_LOG = new Limits(32 << 10, 16, 1 << 20, Duration.ofSeconds(5), 16 << 10, 8 << 20);
+
+    static Plan draw(Dice dice) {
+        int nodes = dice.oneOf(3, 3, 3, 4, 5, 6, 7);
+        int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3);
+        double faultShare = dice.oneOf(0.15, 0.4, 1.0);
+        Fault certain = dice.oneOf(Fault.values());
+        return new Plan(
+                nodes,
+                shards,
+                dice.chance(0.5) ? Map.of() : servicesApart(nodes, dice),
+                (long) shards * dice.oneOf(3, 20, 1000, 1000),
+                Duration.ofSeconds(dice.oneOf(1, 1, 2, 4, 900)),
+                Duration.ofMillis(dice.oneOf(300, 1000, 3000, 10_000)),
+                dice.oneOf(TINY_LOG, SMALL_LOG),
+                dice.between(1, 12),
+                dice.oneOf(10, 20, 40, 100),
+                Duration.ofSeconds(dice.between(6, 20)),
+                Stream.of(Fault.values())
+                        .filter(fault -> fault == certain || dice.chance(faultShare))
+                        .toList());
+    }
+
+    /** Three nodes and one shard, where nothing happens but what a script does. */
+    static Plan scripted(Map<String, List<Integer>> serviceNodes, Duration retryBudget) {
+        return new Plan(
+                3,
+                1,
+                serviceNodes,
+                1000,
+                retryBudget,
+                Duration.ofSeconds(1),
+                SMALL_LOG,
+                1,
+                0,
+                Duration.ZERO,
+                List.of());
+    }
+
+    List<Integer> nodeNumbers() {
+        return numbers(nodes);
+    }
+
+    @Override
+    public String toString() {
+        return "%d nodes, %d shards, services %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
+                .formatted(
+                        nodes,
+                        shards,
+                        serviceNodes.isEmpty() ? "together" : new TreeMap<>(serviceNodes),
+                        backlogLimit,
+                        retryBudget.toSeconds(),
+                        callTimeout.toMillis(),
+                        storage.segmentBytes() * storage.keptSegments() / 1024,
+                        orders,
+                        storm.toSeconds());
+    }
+
+    private static Map<String, List<Integer>> servicesApart(int nodes, Dice dice) {
+        Map<String, List<Integer>> placed = new TreeMap<>();
+        SERVICES.forEach(
+                service -> placed.put(service, dice.shuffled(numbers(nodes)).subList(0, 3)));
+        return placed;
+    }
+
+    private static List<Integer> numbers(int count) {
+        return IntStream.range(0, count).boxed().toList();
+    }
+}

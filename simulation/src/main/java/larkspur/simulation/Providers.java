@@ -1,0 +1,153 @@
+package larkspur.simulation;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import larkspur.simulators.MemoryStore;
+import larkspur.simulators.Provider;
+import larkspur.simulators.Simulator;
+import larkspur.testkit.Simulation;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import larkspur.verify.evidence.StockSetting;
+import larkspur.verify.gather.LedgerLine;
+import larkspur.verify.v1.Call;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The two simulators, their controls and their ledgers. */
+final class Providers {
+    static final String SCARCE_SKU = "SCARCE";
+
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Simulation simulation;
+    private final Story story;
+    private final Dice dice;
+    private final Map<Provider, Wire.Server> servers = new EnumMap<>(Provider.class);
+
+    /** The controls have a wire of their own, which no fault touches. */
+    private final Wire controls;
+
+    private final Set<Provider> losingKeys = EnumSet.noneOf(Provider.class);
+
+    Providers(Simulation simulation, Story story) {
+        this.simulation = simulation;
+        this.story = story;
+        this.dice = new Dice(simulation.newRandom());
+        this.controls = new Wire(simulation.loop(), dice);
+        controls.set(Wire.Conditions.INSTANT);
+        for (Provider provider : Provider.values()) {
+            Simulator simulator =
+                    new Simulator(provider, new MemoryStore(), simulation.loop(), story::now, simulation.newRandom());
+            servers.put(provider, new Wire.Server(simulation.loop(), simulator, () -> true));
+        }
+    }
+
+    static List<String> operationsOf(Provider provider) {
+        return switch (provider) {
+            case PAYMENT -> List.of("authorize", "capture", "void", "lookup");
+            case WAREHOUSE -> List.of("reserve", "release", "book", "unbook", "lookup");
+        };
+    }
+
+    /** Draws what stays the same for a run. A hold of 90 minutes is too short to replay on a node whose clock is ahead. */
+    void drawSettings() {
+        for (Provider provider : Provider.values()) {
+            int medianMillis = dice.oneOf(0, 5, 50);
+            String latencies = operationsOf(provider).stream()
+                    .map(operation -> "'%s':{'p50':%d,'p99':%d}".formatted(operation, medianMillis, 5 * medianMillis))
+                    .collect(Collectors.joining(","));
+            put(
+                    provider,
+                    "settings",
+                    "{'latency_ms':{%s},'key_lifetime_s':%s,'hold_lifetime_s':%d}"
+                            .formatted(latencies, dice.oneOf("0.05", "1", "86400"), dice.oneOf(5400, 604_800)));
+        }
+        put(Provider.WAREHOUSE, "stock/" + SCARCE_SKU, "{'units':" + dice.between(0, 12) + "}");
+    }
+
+    /** A latency's tail can pass a short call time-out, and a provider that times out is not a healthy one. */
+    void answerAtOnce() {
+        for (Provider provider : Provider.values()) {
+            put(provider, "settings", "{'latency_ms':null}");
+        }
+    }
+
+    Wire.Server server(Provider provider) {
+        return Objects.requireNonNull(servers.get(provider));
+    }
+
+    /** Sets a control. The JSON is written with single quotes. */
+    void put(Provider provider, String control, String json) {
+        story.tell(provider + " gets " + control + " " + json);
+        byte[] body = json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        send(provider, HttpRequest.of("PUT", "/sim/" + control, Headers.NONE, body), _ -> {});
+    }
+
+    /** A broken proxy drops some calls' keys, which is how a sound request comes to be answered 400. */
+    void setLosingKeys(Provider provider, boolean losing) {
+        if (losing) {
+            losingKeys.add(provider);
+        } else {
+            losingKeys.remove(provider);
+        }
+    }
+
+    HttpRequest throughProxy(Provider provider, HttpRequest request) {
+        return losingKeys.contains(provider) && dice.chance(0.5)
+                ? HttpRequest.of(request.method(), request.target(), Headers.NONE, request.body())
+                : request;
+    }
+
+    /** Both ledgers. It runs the simulation while it waits. */
+    List<Call> calls() {
+        List<Call> calls = new ArrayList<>();
+        for (Provider provider : Provider.values()) {
+            for (String line : get(provider, "ledger")) {
+                try {
+                    calls.add(LedgerLine.READER.<LedgerLine>readValue(line).toCall());
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+            }
+        }
+        return calls;
+    }
+
+    List<StockSetting> stock() {
+        return get(Provider.WAREHOUSE, "stock-ledger").stream()
+                .map(JsonMapper.shared()::readTree)
+                .map(line -> new StockSetting(
+                        line.get("seq").asLong(),
+                        line.get("sku").asString(),
+                        line.get("units").asLong()))
+                .toList();
+    }
+
+    private List<String> get(Provider provider, String control) {
+        List<HttpResponse> answer = new ArrayList<>();
+        send(provider, HttpRequest.get("/sim/" + control, Headers.NONE), answer::add);
+        simulation.runUntil(() -> !answer.isEmpty(), PATIENCE);
+        return answer.getFirst().text().lines().toList();
+    }
+
+    private void send(Provider provider, HttpRequest request, Consumer<HttpResponse> then) {
+        controls.connect(simulation.loop(), () -> server(provider)).send(request, PATIENCE, result -> {
+            if (!(result instanceof HttpResponse response) || response.status() != 200) {
+                throw new AssertionError("The " + provider + " simulator refused " + request.path());
+            }
+            then.accept(response);
+        });
+    }
+}

@@ -1,0 +1,71 @@
+package larkspur.simulation;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import larkspur.platform.StorageFailure;
+
+/**
+ * How one run went.
+ *
+ * @param failures what broke, in words
+ * @param fingerprint of every answer and its time, so that two runs with the same one went alike
+ */
+record Run(long seed, Plan plan, Story story, List<String> failures, long fingerprint) {
+    /** The seed's own plan, shoppers, operators and faults. */
+    static Run of(long seed, Plant plant) {
+        return of(seed, Plan.draw(new Dice(new SplittableRandom(~seed))), plant, world -> {
+            Operators operators = new Operators(world.simulation.loop(), world.dice(), world.story, world.clients);
+            Storm storm = new Storm(world);
+            world.providers.drawSettings();
+            world.shoppers.start();
+            operators.start();
+            storm.start();
+            world.simulation.runFor(world.plan.storm());
+            storm.end();
+            operators.stop();
+        });
+    }
+
+    /** Plays a script, which must leave no fault in force, and then closes and judges the run. */
+    static Run of(long seed, Plan plan, Plant plant, Consumer<World> script) {
+        World world = new World(seed, plan, plant);
+        List<String> failures = new ArrayList<>();
+        try {
+            script.accept(world);
+            Closing.run(world, failures);
+        } catch (RuntimeException | AssertionError | StorageFailure crash) {
+            world.story.tell("the run stops");
+            StringWriter trace = new StringWriter();
+            crash.printStackTrace(new PrintWriter(trace));
+            failures.add(trace.toString());
+        }
+        world.story.count(
+                "simulated seconds",
+                Duration.between(Story.START, world.story.now()).toSeconds());
+        CRC32 answers = new CRC32();
+        world.clients.history().forEach(exchange -> answers.update(exchange.toByteArray()));
+        return new Run(
+                seed, plan, world.story, failures, world.simulation.network().packetsSent() << 32 | answers.getValue());
+    }
+
+    boolean passed() {
+        return failures.isEmpty();
+    }
+
+    /** The plan, what happened when, and what broke. */
+    String report() {
+        return "Seed %d: %s\n%s\nSeed %d %s"
+                .formatted(
+                        seed,
+                        plan,
+                        String.join("\n", story.lines()),
+                        seed,
+                        passed() ? "passed" : "FAILED:\n- " + String.join("\n- ", failures));
+    }
+}

@@ -1,0 +1,80 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The production code under a fixed set of seeds. {@code simulation/run} tries more. */
+class SeedsTest {
+    private static final int SEEDS = 60;
+
+    @Test
+    void everyPromiseHoldsAndTheSeedsReachEveryFaultAndEnding() {
+        List<Run> runs = LongStream.range(0, SEEDS)
+                .parallel()
+                .mapToObj(seed -> Run.of(seed, Plant.NONE))
+                .toList();
+        runs.forEach(SeedsTest::assertPassed);
+
+        List<String> reached = runs.stream()
+                .flatMap(run -> run.story().counts().entrySet().stream())
+                .filter(count -> count.getValue() > 0)
+                .map(Map.Entry::getKey)
+                .distinct()
+                .toList();
+        assertThat(reached).filteredOn(what -> what.startsWith("fault ")).hasSameSizeAs(Fault.values());
+        assertThat(reached)
+                .contains(
+                        "orders confirmed",
+                        "orders rejected",
+                        "orders cancelled",
+                        "orders that no 202 named",
+                        "sightings of stuck orders",
+                        "calls looked_up",
+                        "calls throttled",
+                        "placing answered 503 backlog_full",
+                        "runs that ended with a replay");
+    }
+
+    /** What a seed means shifts as the code changes, so each bug that one found also has a scripted test. */
+    @ParameterizedTest
+    @ValueSource(longs = {421, 954, 1216, 2010})
+    void aSeedThatOnceFailedPasses(long seed) {
+        assertPassed(Run.of(seed, Plant.NONE));
+    }
+
+    /** Another JVM has other identity hashes, and another order in its immutable sets and maps. */
+    @Test
+    void seedsGoExactlyTheSameWayInAnotherJvm() throws IOException {
+        Process other = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-XX:TieredStopAtLevel=1",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Sweep.class.getName(),
+                        "0",
+                        "4",
+                        "--threads=1")
+                .redirectErrorStream(true)
+                .start();
+        List<Long> fingerprints = LongStream.range(0, 4)
+                .mapToObj(seed -> Run.of(seed, Plant.NONE).fingerprint())
+                .toList();
+
+        assertThat(fingerprints).doesNotHaveDuplicates();
+        assertThat(new String(other.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                .contains("fingerprint %016x".formatted(fingerprints.stream().reduce(0L, Long::sum)));
+    }
+
+    static void assertPassed(Run run) {
+        assertThat(run.passed()).withFailMessage(run::report).isTrue();
+    }
+}
