@@ -20,7 +20,10 @@ enum Fault {
     ROUGH_HTTP,
     CLOCK_STEP,
     OVERLOAD,
-    POISON,
+    /** All nodes restart with payment's drill, and later without it. */
+POISONED_BUILD,
+/** See {@link Poison}. */
+POISONED_RULES,
     /** One provider refuses or hangs, for everyone. */
     PROVIDER_OUTAGE,
     /** Any of the simulators' faults, for some operations or orders. */

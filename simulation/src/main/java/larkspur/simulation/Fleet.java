@@ -54,7 +54,7 @@ final class Fleet {
     private final Providers providers;
     private final SimulatedCluster cluster;
     private final List<Host> hosts;
-    private final Leaders leaders;
+    private final Poison poison; private final Leaders leaders;
 
     Fleet(Plan plan, Plant plant, Simulation simulation, Story story, Wire wire, Cues cues, Providers providers) {
         this.plan = plan;
@@ -65,7 +65,7 @@ final class Fleet {
         this.cues = cues;
         this.providers = providers;
         this.hosts = Stream.generate(Host::new).limit(plan.nodes()).toList();
-        this.leaders = new Leaders(plan, plant, story, cues);
+        this.poison = new Poison(new Dice(simulation.newRandom())); this.leaders = new Leaders(plan, plant, poison, story, cues);
         this.cluster = new SimulatedCluster(simulation, plan.storage(), this::boot);
         plan.nodeNumbers().forEach(cluster::start);
     }
@@ -80,7 +80,9 @@ final class Fleet {
         return cluster;
     }
 
-    Leaders leaders() {
+    Poison poison() { return poison; }
+
+Leaders leaders() {
         return leaders;
     }
 

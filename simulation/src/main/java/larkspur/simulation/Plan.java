@@ -47,7 +47,7 @@ record Plan(
                 Duration.ofSeconds(dice.oneOf(1, 1, 2, 4, 900)),
                 Duration.ofMillis(dice.oneOf(300, 1000, 3000, 10_000)),
                 dice.oneOf(TINY_LOG, SMALL_LOG),
-                dice.between(1, 12),
+                dice.oneOf(1, 2, 4, 12),
                 dice.oneOf(10, 20, 40, 100),
                 Duration.ofSeconds(dice.between(6, 20)),
                 Stream.of(Fault.values())

@@ -163,7 +163,10 @@ final class Storm {
             }
             case OVERLOAD ->
                 told(fault, node, () -> fleet.setOverloaded(node, true), () -> fleet.setOverloaded(node, false));
-            case POISON -> told(fault, "", () -> deploy(true), () -> deploy(false));
+            case POISONED_RULES -> {
+String service = dice.pick(Plan.SERVICES); double share = dice.oneOf(0.5, 0.75, 1.0);
+yield told(fault, " in " + service + ", share " + share, () -> fleet.poison().set(service, share), () -> fleet.poison().set(service, 0)); }
+case POISONED_BUILD -> told(fault, "", () -> deploy(true), () -> deploy(false));
             case PROVIDER_OUTAGE ->
                 control(provider, "faults", "[{'fault':'" + dice.oneOf("refuse", "hang") + "'}]", "[]");
             case PROVIDER_FAULTS -> control(provider, "faults", rules(provider), "[]");

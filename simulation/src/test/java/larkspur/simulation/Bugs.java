@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
 import larkspur.transport.HttpClient;
@@ -61,59 +60,6 @@ enum Bugs implements Plant {
                     store.whenCommitted(task);
                 }
             };
-        }
-    };
-
-    private static class SameStore implements Store {
-        private final Store inner;
-
-        SameStore(Store inner) {
-            this.inner = inner;
-        }
-
-        @Override
-        public ByteString get(ByteString key) {
-            return inner.get(key);
-        }
-
-        @Override
-        public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
-            inner.scan(from, to, visitor);
-        }
-
-        @Override
-        public void insert(ByteString key, ByteString value) {
-            inner.insert(key, value);
-        }
-
-        @Override
-        public void put(ByteString key, ByteString value) {
-            inner.put(key, value);
-        }
-
-        @Override
-        public void delete(ByteString key) {
-            inner.delete(key);
-        }
-
-        @Override
-        public void deleteRange(ByteString from, ByteString to) {
-            inner.deleteRange(from, to);
-        }
-
-        @Override
-        public void whenCommitted(Runnable task) {
-            inner.whenCommitted(task);
-        }
-
-        @Override
-        public void whenConfirmed(Runnable task) {
-            inner.whenConfirmed(task);
-        }
-
-        @Override
-        public long uncommittedBytes() {
-            return inner.uncommittedBytes();
         }
     }
 }
