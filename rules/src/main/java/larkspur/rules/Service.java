@@ -24,7 +24,7 @@ public interface Service {
      */
     void onEvent(Transaction tx, Envelope event);
 
-    /** An event has been parked. It stays until {@link Transaction#takeParked}. */
+    /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Envelope event, String error);
 
     /** Does a bounded piece of background work, several times a second. Returns true to be called again sooner. */

@@ -31,6 +31,7 @@ final class Inbox {
     private static final Table<ParkedEvents> PARKED = new Table<>('P', ParkedEvents.getDefaultInstance());
     private static final int TRIES = 3;
     private static final int FIRST_WAIT_MILLIS = 1000;
+    private static final int MOST_DOUBLINGS = 5;
     private static final int RETRIES_AT_A_TIME = 200;
 
     private final Reign reign;
@@ -73,27 +74,32 @@ final class Inbox {
             return;
         }
         int failures = earlierFailures + 1;
-        if (failures < TRIES && !(failure instanceof UnreadableException)) {
-            long wait = (long) FIRST_WAIT_MILLIS << earlierFailures;
-            long due = reign.elapsedMillis() + wait / 2 + reign.world().random().nextLong(wait / 2);
-            FAILED.insert(
-                    reign.rows(),
-                    Bytes.of(due, reign.world().random().nextLong()),
-                    FailedEvent.newBuilder()
-                            .setEvent(event)
-                            .setFailures(failures)
-                            .build());
-            mayHaveFailed = true;
-        } else {
-            ByteString subject = event.getSubject();
-            PARKED.put(
-                    reign.rows(),
-                    subject,
-                    PARKED.getOrEmpty(reign.rows(), subject).toBuilder()
-                            .addEvents(event)
-                            .build());
-            reign.attempt(tx -> service.onParked(tx, event, Failures.describe(failure)));
+        boolean hopeless = failures >= TRIES || failure instanceof UnreadableException;
+        if (hopeless && park(event, failure)) {
+            return;
         }
+        long wait = (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS);
+        long due = reign.elapsedMillis() + wait / 2 + reign.world().random().nextLong(wait / 2);
+        FAILED.insert(
+                reign.rows(),
+                Bytes.of(due, reign.world().random().nextLong()),
+                FailedEvent.newBuilder().setEvent(event).setFailures(failures).build());
+        mayHaveFailed = true;
+    }
+
+    /** False if the service can't report it either. Parked in silence, no operator would ever know to replay it. */
+    private boolean park(Envelope event, RuntimeException failure) {
+        ByteString subject = event.getSubject();
+        return reign.attempt(tx -> {
+                    PARKED.put(
+                            tx,
+                            subject,
+                            PARKED.getOrEmpty(tx, subject).toBuilder()
+                                    .addEvents(event)
+                                    .build());
+                    service.onParked(tx, event, Failures.describe(failure));
+                })
+                == null;
     }
 
     /** Returns whether more are due. */

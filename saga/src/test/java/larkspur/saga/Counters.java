@@ -26,6 +26,8 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
     /** Runs after the handler's writes, and may throw. */
     LongConsumer bug = _ -> {};
 
+    Runnable reportingBug = () -> {};
+
     Counters(boolean source) {
         this.source = source;
     }
@@ -57,6 +59,7 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
 
     @Override
     public void onParked(Transaction tx, Envelope event, String error) {
+        reportingBug.run();
         add(tx, "parked", 1);
     }
 

@@ -127,6 +127,23 @@ class SagaTest {
     }
 
     @Test
+    void poisonThatCannotBeReportedIsNotParkedInSilence() {
+        start(1);
+        sink.reportingBug = () -> {
+            throw new IllegalStateException("a bug in code that both use");
+        };
+        sink.bug = _ -> sink.reportingBug.run();
+        emitFor(1);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(ask(sink, "taken")).isZero();
+
+        sink.reportingBug = () -> {};
+        simulation.runFor(Duration.ofSeconds(40));
+        assertThat(ask(sink, "taken")).isOne();
+        assertThat(ask(sink, "parked")).isZero();
+    }
+
+    @Test
     void aWaitingRequestFollowsTheLeaderAndWakesOnAChange() {
         start(1);
         List<Object> answers = new ArrayList<>();
