@@ -21,9 +21,9 @@ enum Fault {
     CLOCK_STEP,
     OVERLOAD,
     /** All nodes restart with payment's drill, and later without it. */
-POISONED_BUILD,
-/** See {@link Poison}. */
-POISONED_RULES,
+    POISONED_BUILD,
+    /** See {@link Poison}. */
+    POISONED_RULES,
     /** One provider refuses or hangs, for everyone. */
     PROVIDER_OUTAGE,
     /** Any of the simulators' faults, for some operations or orders. */

@@ -54,7 +54,8 @@ final class Fleet {
     private final Providers providers;
     private final SimulatedCluster cluster;
     private final List<Host> hosts;
-    private final Poison poison; private final Leaders leaders;
+    private final Poison poison;
+    private final Leaders leaders;
 
     Fleet(Plan plan, Plant plant, Simulation simulation, Story story, Wire wire, Cues cues, Providers providers) {
         this.plan = plan;
@@ -65,7 +66,8 @@ final class Fleet {
         this.cues = cues;
         this.providers = providers;
         this.hosts = Stream.generate(Host::new).limit(plan.nodes()).toList();
-        this.poison = new Poison(new Dice(simulation.newRandom())); this.leaders = new Leaders(plan, plant, poison, story, cues);
+        this.poison = new Poison(new Dice(simulation.newRandom()));
+        this.leaders = new Leaders(plan, plant, poison, story, cues);
         this.cluster = new SimulatedCluster(simulation, plan.storage(), this::boot);
         plan.nodeNumbers().forEach(cluster::start);
     }
@@ -80,9 +82,11 @@ final class Fleet {
         return cluster;
     }
 
-    Poison poison() { return poison; }
+    Poison poison() {
+        return poison;
+    }
 
-Leaders leaders() {
+    Leaders leaders() {
         return leaders;
     }
 

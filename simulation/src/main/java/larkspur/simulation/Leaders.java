@@ -54,11 +54,13 @@ final class Leaders {
 
     private final Plan plan;
     private final Plant plant;
-    private final Poison poison; private final Story story;
+    private final Poison poison;
+    private final Story story;
     private final Cues cues;
     private final Map<StoreId, Term> newest = new HashMap<>();
 
-    Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues) { this.poison = poison;
+    Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues) {
+        this.poison = poison;
         this.plan = plan;
         this.plant = plant;
         this.story = story;
@@ -72,7 +74,11 @@ final class Leaders {
             public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
                 stores.open(id, nodes, store -> {
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
-                    Term term = new Term(number, process, store, onLeading.apply(poison.lace(id.service(), plant.store(store, process.loop()))));
+                    Term term = new Term(
+                            number,
+                            process,
+                            store,
+                            onLeading.apply(poison.lace(id.service(), plant.store(store, process.loop()))));
                     // A node that was frozen may begin to serve a term that is long over.
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);

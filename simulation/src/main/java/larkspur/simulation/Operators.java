@@ -69,7 +69,13 @@ final class Operators {
             return;
         }
         for (JsonNode letter : page.get("dead_letters")) {
-            requireExplained(letter); story.count("dead letters seen: " + letter.get("service").asString() + " " + letter.get("reason").asString() + (letter.get("error").asString().startsWith("not tried") ? ", behind a closed gate" : ""), 1); if (dice.chance(0.4)) {
+            requireExplained(letter);
+            story.count(
+                    "dead letters seen: " + letter.get("service").asString() + " "
+                            + letter.get("reason").asString()
+                            + (letter.get("error").asString().startsWith("not tried") ? ", behind a closed gate" : ""),
+                    1);
+            if (dice.chance(0.4)) {
                 race(SeenOrder.newBuilder()
                         .setCustomer(letter.get("customer").asString())
                         .setId(letter.get("order").asString())

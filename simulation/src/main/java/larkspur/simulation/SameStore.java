@@ -5,56 +5,56 @@ import java.util.function.BiPredicate;
 import larkspur.replication.Store;
 import org.jspecify.annotations.Nullable;
 
-    /** A store that passes everything on, for subclasses to change one thing. */
+/** A store that passes everything on, for subclasses to change one thing. */
 class SameStore implements Store {
-        private final Store inner;
+    private final Store inner;
 
-        SameStore(Store inner) {
-            this.inner = inner;
-        }
-
-        @Override
-        public @Nullable ByteString get(ByteString key) {
-            return inner.get(key);
-        }
-
-        @Override
-        public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
-            inner.scan(from, to, visitor);
-        }
-
-        @Override
-        public void insert(ByteString key, ByteString value) {
-            inner.insert(key, value);
-        }
-
-        @Override
-        public void put(ByteString key, ByteString value) {
-            inner.put(key, value);
-        }
-
-        @Override
-        public void delete(ByteString key) {
-            inner.delete(key);
-        }
-
-        @Override
-        public void deleteRange(ByteString from, ByteString to) {
-            inner.deleteRange(from, to);
-        }
-
-        @Override
-        public void whenCommitted(Runnable task) {
-            inner.whenCommitted(task);
-        }
-
-        @Override
-        public void whenConfirmed(Runnable task) {
-            inner.whenConfirmed(task);
-        }
-
-        @Override
-        public long uncommittedBytes() {
-            return inner.uncommittedBytes();
-        }
+    SameStore(Store inner) {
+        this.inner = inner;
     }
+
+    @Override
+    public @Nullable ByteString get(ByteString key) {
+        return inner.get(key);
+    }
+
+    @Override
+    public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
+        inner.scan(from, to, visitor);
+    }
+
+    @Override
+    public void insert(ByteString key, ByteString value) {
+        inner.insert(key, value);
+    }
+
+    @Override
+    public void put(ByteString key, ByteString value) {
+        inner.put(key, value);
+    }
+
+    @Override
+    public void delete(ByteString key) {
+        inner.delete(key);
+    }
+
+    @Override
+    public void deleteRange(ByteString from, ByteString to) {
+        inner.deleteRange(from, to);
+    }
+
+    @Override
+    public void whenCommitted(Runnable task) {
+        inner.whenCommitted(task);
+    }
+
+    @Override
+    public void whenConfirmed(Runnable task) {
+        inner.whenConfirmed(task);
+    }
+
+    @Override
+    public long uncommittedBytes() {
+        return inner.uncommittedBytes();
+    }
+}

@@ -21,7 +21,6 @@ final class Storm {
     private static final List<String> PROVIDER_FAULTS =
             List.of("refuse", "hang", "reset", "lose_reply", "late", "saved_error", "garbage", "slow");
 
-    private static final Runnable NOTHING = () -> {};
     private static final int NOBODY = -1;
 
     private final Plan plan;
@@ -102,7 +101,7 @@ final class Storm {
             return;
         }
         Runnable undo = begin(fault, node);
-        if (!undo.equals(NOTHING)) {
+        if (undo != null) {
             story.count("fault " + words(fault), 1);
             lifts.add(undo);
             loop.schedule(dice.chance(0.25) ? dice.millis(1, 1000) : dice.millis(1000, 12_000), () -> lift(undo));
@@ -115,8 +114,8 @@ final class Storm {
         }
     }
 
-    /** Returns what lifts the fault. */
-    private Runnable begin(Fault fault, int node) {
+    /** Returns what lifts the fault, or null if it can't be played now. */
+    private @Nullable Runnable begin(Fault fault, int node) {
         Provider provider = dice.oneOf(Provider.values());
         SimulatedProcess process = cluster.process(node);
         Runnable restart = () -> fleet.startIfDead(node);
@@ -164,9 +163,15 @@ final class Storm {
             case OVERLOAD ->
                 told(fault, node, () -> fleet.setOverloaded(node, true), () -> fleet.setOverloaded(node, false));
             case POISONED_RULES -> {
-String service = dice.pick(Plan.SERVICES); double share = dice.oneOf(0.5, 0.75, 1.0);
-yield told(fault, " in " + service + ", share " + share, () -> fleet.poison().set(service, share), () -> fleet.poison().set(service, 0)); }
-case POISONED_BUILD -> told(fault, "", () -> deploy(true), () -> deploy(false));
+                String service = dice.pick(Plan.SERVICES);
+                double share = dice.oneOf(0.5, 0.75, 1.0);
+                yield told(
+                        fault,
+                        " in " + service + ", share " + share,
+                        () -> fleet.poison().set(service, share),
+                        () -> fleet.poison().set(service, 0));
+            }
+            case POISONED_BUILD -> told(fault, "", () -> deploy(true), () -> deploy(false));
             case PROVIDER_OUTAGE ->
                 control(provider, "faults", "[{'fault':'" + dice.oneOf("refuse", "hang") + "'}]", "[]");
             case PROVIDER_FAULTS -> control(provider, "faults", rules(provider), "[]");
@@ -189,10 +194,10 @@ case POISONED_BUILD -> told(fault, "", () -> deploy(true), () -> deploy(false));
         plan.nodeNumbers().forEach(node -> fleet.deploy(node, poisoned));
     }
 
-    private Runnable loseDisk(Fault fault, int node, @Nullable SimulatedDisk replacement) {
+    private @Nullable Runnable loseDisk(Fault fault, int node, @Nullable SimulatedDisk replacement) {
         boolean repaired = lastToLoseItsDisk == NOBODY || lastToLoseItsDisk == node || fleet.isReady(lastToLoseItsDisk);
         if (replacement == null || !repaired) {
-            return NOTHING;
+            return null;
         }
         lastToLoseItsDisk = node;
         cluster.kill(node);

@@ -46,7 +46,7 @@ class SeedsTest {
 
     /** What a seed means shifts as the code changes, so each bug that one found also has a scripted test. */
     @ParameterizedTest
-    @ValueSource(longs = {421, 954, 1216, 2010})
+    @ValueSource(longs = {328, 421, 625, 954, 1216, 1623, 2010, 5680, 6932, 14373, 15238})
     void aSeedThatOnceFailedPasses(long seed) {
         assertPassed(Run.of(seed, Plant.NONE));
     }
