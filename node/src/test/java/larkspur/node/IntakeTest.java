@@ -177,6 +177,18 @@ class IntakeTest {
     }
 
     @Test
+    void aJobIsFinishedOnceItHasTakenItsLastOrder() {
+        stuckOrders(5);
+        Request.Builder start =
+                Request.newBuilder().setStartJob(StartJob.newBuilder().setId("j"));
+        bench.ask(start);
+        bench.intakeRules.upkeep(bench.intake);
+        assertThat(bench.ask(start).getJobs().getJobs(0))
+                .extracting(Job::getState, Job::getDone)
+                .containsExactly(Job.State.FINISHED, 5L);
+    }
+
+    @Test
     void aShardKeepsAHundredJobsEvenIfAllAreRunning() {
         stuckOrders(1);
         for (int job = 1; job <= 150; job++) {

@@ -99,8 +99,9 @@ final class BulkJobs {
     private static JobBook.Entry advance(Transaction tx, JobBook.Entry entry, int limit) {
         JobBook.Entry.Builder next = entry.toBuilder();
         Job.Builder job = next.getJobBuilder();
-        List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit);
-        for (DeadLetters.Filed letter : letters) {
+        // One more than it may take, so that a job which takes its last order needs no further room to find that out.
+        List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
+        for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
             if (Interventions.apply(job.getSpec().getVerb(), StoredOrder.get(tx, letter.order()))
                     .isEmpty()) {
                 job.setDone(job.getDone() + 1);
@@ -111,7 +112,7 @@ final class BulkJobs {
         }
         // Letters that were parked after the start and lie ahead of the cursor are taken too.
         job.setMatched(Math.max(job.getMatched(), job.getDone() + job.getRefused()));
-        if (letters.size() < limit) {
+        if (letters.size() <= limit) {
             job.setState(Job.State.FINISHED);
         }
         return next.build();
