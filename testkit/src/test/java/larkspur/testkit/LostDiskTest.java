@@ -115,7 +115,7 @@ class LostDiskTest {
 
     @Test
     void aTransferFinishesAlthoughItOutlastsTheLog() {
-        // The log holds about two seconds of this load, and the snapshot takes over ten to send.
+        // The log holds a few seconds of this load, and the snapshot takes over ten to send.
         Office office = running(3, new Limits(64 << 10, 6, 400 << 10, Duration.ofSeconds(2), 8 << 10, 100 << 10), 80);
         office.cluster.kill(C);
         office.cluster.disk(C).wipe();

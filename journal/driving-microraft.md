@@ -1,0 +1,27 @@
+# How much to leave to MicroRaft
+
+MicroRaft decides elections, what a follower accepts and what is committed. Reading its source showed that its storage, snapshots
+and timers don't fit a node with one loop and a log on disk, so those are ours. This uses its `impl` classes, in `Consensus` and
+`RaftExecutor`: run many seeds of the simulation before changing its version.
+
+| What 0.9 does | What we do |
+|---|---|
+| Logs and swallows exceptions from its callbacks | Callbacks only buffer. Applying and all I/O happen outside it, and we compare its state with ours after each call |
+| Runs `replicate` later, on an executor | We drain its executor within the call, so an entry is appended in the term in which it was computed |
+| Keeps the log in the heap, and drops it at each snapshot | It keeps about 16 entries. We fill every append from our log |
+| After a restore, its next snapshot can claim to keep entries from before the restore | With a snapshot every 16 entries it keeps at most one |
+| Walks back one entry a round trip, and never lowers a match index | A rejection carries the follower's commit index, and the leader jumps there |
+| Sends an append for each new commit index | That news waits for the next entry or heartbeat |
+| Leaves an entry that was appended during a read until the next heartbeat | We send it when the read is answered |
+| Learns no term from a refused pre-vote | We adopt the term |
+
+## Timers
+
+Timeouts count pulses of 62.5 ms, which all of a node's groups share. A pause of any length is one pulse, so it starts no election
+on the paused node, and all heartbeats go in the same packets: four a second to each peer. With 100 idle stores
+[a node took](../experiments/stores/README.md) 1.6 to 2.0% of a core after three minutes. In the minute after its start it took 7 to 29%,
+while the JIT worked. With 12 stores it took 1.2 to 2.0%.
+
+Coarse timers had a cost that we had not foreseen. Two followers whose pulses are in step time out together, grant each other's
+pre-vote and split the real vote: the median failover in 60 simulated runs was 1,516 ms. Now a follower that is itself standing
+ignores the pre-vote of a lower-ranked rival whose log is no longer. The same 60 runs take 1,061 to 1,180 ms.
