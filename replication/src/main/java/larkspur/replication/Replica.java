@@ -154,7 +154,9 @@ final class Replica {
         if (host.pulse.isHeartbeat()) {
             gate.ask();
         }
-        if (host.pulse.now() % WARNING_PULSES == 0 && leadership() == null && !gate.waitingFor().isEmpty()) {
+        if (host.pulse.now() % WARNING_PULSES == 0
+                && leadership() == null
+                && !gate.waitingFor().isEmpty()) {
             LOG.warn("{} can't take part until it hears from nodes {}", group.name(), gate.waitingFor());
         }
         if (installing) {
