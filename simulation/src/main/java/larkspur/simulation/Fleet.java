@@ -56,6 +56,7 @@ final class Fleet {
     private final List<Host> hosts;
     private final Poison poison;
     private final Leaders leaders;
+    private Duration keyWindow = KEY_WINDOW;
 
     Fleet(Plan plan, Plant plant, Simulation simulation, Story story, Wire wire, Cues cues, Providers providers) {
         this.plan = plan;
@@ -126,6 +127,13 @@ final class Fleet {
         }
     }
 
+    /** Restarts every node with another window. */
+    void setKeyWindow(Duration window) {
+        keyWindow = window;
+        plan.nodeNumbers().forEach(cluster::kill);
+        plan.nodeNumbers().forEach(cluster::start);
+    }
+
     private void boot(SimulatedProcess process, Stores stores) {
         int node = process.node();
         Host host = hosts.get(node);
@@ -179,7 +187,7 @@ final class Fleet {
                 "cluster",
                 plan.backlogLimit(),
                 plan.retryBudget(),
-                KEY_WINDOW,
+                keyWindow,
                 plan.callTimeout(),
                 Optional.of(POISONED_CUSTOMER).filter(_ -> hosts.get(node).poisoned));
     }

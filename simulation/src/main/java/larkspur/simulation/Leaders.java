@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
@@ -105,6 +106,17 @@ final class Leaders {
         };
     }
 
+    /** Counts the rows of every store, by table. */
+    SortedMap<Character, Integer> rows() {
+        SortedMap<Character, Integer> rows = new TreeMap<>();
+        for (Term term : newest.values()) {
+            for (char table = 'A'; table <= 'z'; table++) {
+                scan(term, table, (key, _) -> rows.merge((char) key.byteAt(0), 1, Integer::sum) > 0);
+            }
+        }
+        return rows;
+    }
+
     /** Names the stores that have no leader, or have rows in these tables. */
     List<String> leftIn(SortedMap<Character, String> tables) {
         List<String> left = new ArrayList<>();
@@ -116,15 +128,17 @@ final class Leaders {
                     left.add(id + " has no leader");
                     continue;
                 }
-                tables.forEach((table, contents) -> {
-                    ByteString from = Bytes.ofByte(table);
-                    term.store.scan(from, from.concat(Bytes.of(-1, -1)), (_, _) -> {
-                        left.add(id + " still has " + contents);
-                        return false;
-                    });
-                });
+                tables.forEach((table, contents) -> scan(term, table, (_, _) -> {
+                    left.add(id + " still has " + contents);
+                    return false;
+                }));
             }
         }
         return left;
+    }
+
+    private static void scan(Term term, char table, BiPredicate<ByteString, ByteString> visitor) {
+        ByteString from = Bytes.ofByte(table);
+        term.store.scan(from, from.concat(Bytes.of(-1, -1)), visitor);
     }
 }

@@ -1,0 +1,131 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.SimulatedCluster;
+import tools.jackson.databind.JsonNode;
+
+/** Three nodes and three shards as an operator meets them, with a steady stream of orders that each have a new customer. */
+final class Shop {
+    static final int ORDERS_A_SECOND = 200;
+    static final int BACKLOG_LIMIT = 3001;
+
+    private static final Duration RETRY_BUDGET = Duration.ofSeconds(5);
+    private static final int CUSTOMERS = 12_000;
+    private static final int PATIENCE_SECONDS = 60;
+
+    final World world;
+    private final List<String> customers;
+    /** The first customer is the poisoned one. */
+    private int lastCustomer;
+
+    private Shop(World world) {
+        this.world = world;
+        this.customers = world.shoppers.customers();
+    }
+
+    /** Plays the script, and then has every promise judged. */
+    static void run(Consumer<Shop> script) {
+        Plan plan = new Plan(
+                3,
+                3,
+                Map.of(),
+                BACKLOG_LIMIT,
+                RETRY_BUDGET,
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                CUSTOMERS,
+                0,
+                Duration.ZERO,
+                List.of());
+        SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
+            Shop shop = new Shop(world);
+            shop.awaitNodes();
+            script.accept(shop);
+        }));
+    }
+
+    /** Long enough for each shard to go back to its first node, too. */
+    void awaitNodes() {
+        world.simulation.runUntil(
+                () -> world.plan.nodeNumbers().stream().allMatch(world.fleet::isReady),
+                Duration.ofSeconds(PATIENCE_SECONDS));
+        idle(5);
+    }
+
+    void idle(int seconds) {
+        world.simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    /** Returns the requests, with the answers that have come by the end. */
+    List<Exchange> sell(int seconds) {
+        List<Exchange> history = world.clients.history();
+        int first = history.size();
+        for (int order = 0; order < seconds * ORDERS_A_SECOND; order++) {
+            world.clients.shop(world.shoppers.newOrder(customers.get(++lastCustomer)), _ -> {});
+            world.simulation.runFor(Duration.ofSeconds(1).dividedBy(ORDERS_A_SECOND));
+        }
+        return history.subList(first, history.size()).stream()
+                .filter(placing -> placing.getHttpStatus() != 0)
+                .toList();
+    }
+
+    /** Sends a shopper's request until it is decided. */
+    Exchange ask(Exchange.Builder request) {
+        return world.insist(
+                "a shopper",
+                then -> world.clients.shop(
+                        request, answer -> then.accept(answer.getOrdersCount() > 0 ? answer : null)));
+    }
+
+    /** Reads the orders that these requests made. */
+    List<SeenOrder> read(List<Exchange> placings) {
+        return placings.stream()
+                .flatMap(placing -> placing.getOrdersList().stream())
+                .map(order -> ask(Clients.reading(order)).getOrders(0))
+                .toList();
+    }
+
+    JsonNode get(String target) {
+        return world.insist(target, then -> world.clients.operate("GET", target, "", then));
+    }
+
+    JsonNode post(String target, String json) {
+        return world.insist(target, then -> world.clients.operate("POST", target, json, then));
+    }
+
+    long backlog(String count) {
+        return await(
+                        "/v1/cluster",
+                        status -> status.at("/backlog/unanswered_shards").isEmpty())
+                .get("backlog")
+                .get(count)
+                .asLong();
+    }
+
+    /** Until nothing moves by itself. */
+    void awaitRest() {
+        await(
+                "/v1/cluster",
+                status -> status.at("/backlog/moving").asLong()
+                                + status.at("/backlog/finishing").asLong()
+                        == 0);
+    }
+
+    JsonNode await(String target, Predicate<JsonNode> condition) {
+        JsonNode answer = get(target);
+        for (int polls = 0; !condition.test(answer); polls++) {
+            if (polls > 10 * PATIENCE_SECONDS) {
+                throw new AssertionError(target + " still answers " + answer);
+            }
+            world.simulation.runFor(Duration.ofMillis(100));
+            answer = get(target);
+        }
+        return answer;
+    }
+}
