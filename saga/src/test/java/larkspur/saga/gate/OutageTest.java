@@ -31,15 +31,9 @@ class OutageTest {
 
             model.provider.faults = ModelProvider.HEALTHY;
             model.provider.capacity = 1000;
-            var wasDown =
-                    model.stations().filter(station -> station.circuit.isDown()).toList();
-            model.run(2);
-            assertThat(wasDown.stream()
-                            .filter(station -> !station.circuit.isDown())
-                            .map(station -> station.node)
-                            .distinct())
-                    .as("nodes that have seen the provider return")
-                    .hasSizeGreaterThanOrEqualTo(nodes * 2 / 3);
+            assertThat(model.run(2).downCount(Op.AUTHORIZE))
+                    .as("nodes that have not yet seen the provider return")
+                    .isLessThanOrEqualTo(nodes / 3);
             assertThat(model.run(2).downCount(Op.AUTHORIZE)).isZero();
             model.run(2).sawDown = false;
             assertThat(model.run(10).sawDown)
