@@ -97,6 +97,13 @@ final class Silence {
         if (watch.sample) {
             patienceNanos *= latency > patienceNanos ? 1 + PATIENCE_STEP : 1 - 3 * PATIENCE_STEP;
         }
+        if (probe && silentSince != NOT_SILENT && watch.permittedAt >= silentSince) {
+            // The operation works, perhaps only slowly. Then the probes since this one were judged too soon, and would
+            // keep it silent for as long as it stays slow.
+            patienceNanos = Math.max(patienceNanos, (double) latency);
+            answeredCall = judgedCalls;
+            answeredFirst = judgedFirsts;
+        }
         long ended = 0;
         if (silentSince != NOT_SILENT && judgedFirsts - answeredFirst < RUN) {
             ended = now - silentSince;

@@ -47,6 +47,7 @@ final class ModelProvider {
     Limiter limiter = Limiter.QUARTER_SECOND_BUCKET;
     double capacity = Double.POSITIVE_INFINITY;
     double slowness = 1;
+    int delayMillis;
     int refusalMillis = 1;
     int collapses;
     long requests;
@@ -95,7 +96,7 @@ final class ModelProvider {
             case HANG -> time.after(10_000, () -> reply.accept(Result.FAILED));
             case NONE -> {
                 served[time.second()]++;
-                double latency = slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
+                double latency = delayMillis + slowness * op.medianMillis * Math.exp(op.sigma * random.nextGaussian());
                 time.after(
                         Math.min(latency, 10_000),
                         () -> reply.accept(latency < 10_000 ? Result.ANSWERED : Result.FAILED));

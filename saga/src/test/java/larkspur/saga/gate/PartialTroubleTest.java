@@ -26,6 +26,21 @@ class PartialTroubleTest {
         assertThat(model.takeLongestWaitMillis(model.stations(Op.RESERVE))).isLessThan(200);
     }
 
+    /** Unlike a stretched latency, a delay leaves no quick answers, and many more probes are sent before the first is back. */
+    @ParameterizedTest
+    @CsvSource({"3, 60, 0", "3, 3000, 0", "12, 25000, 0", "3, 60, 20", "12, 3000, 20"})
+    void aProviderThatAnswersEverythingLateIsUsedInFull(int nodes, int rate, int outageSeconds) {
+        Model model = Model.payment(nodes, rate).run(5);
+        model.provider.faults = (_, _) -> Fault.REFUSE;
+        model.run(outageSeconds).provider.faults = ModelProvider.HEALTHY;
+        model.provider.delayMillis = 2500;
+        model.run(25).takeLongestWaitMillis(model.stations());
+        model.sawDown = false;
+
+        assertThat(model.run(10).takeLongestWaitMillis(model.stations())).isLessThan(250);
+        assertThat(model.sawDown).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"3, 300, 2", "12, 3000, 2", "12, 3000, 5"})
     void aFlappingProviderIsUsedWheneverItIsUp(int nodes, int rate, int seconds) {
