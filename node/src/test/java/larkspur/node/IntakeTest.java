@@ -42,6 +42,21 @@ class IntakeTest {
     private final RulesBench bench = new RulesBench(1, 10);
 
     @Test
+    void oneReplayIsEnoughWhenIntakeParkedTheNewsThatAStepHad() {
+        RulesBench shop = new RulesBench(1, 10);
+        Order order = shop.place("key");
+        shop.deliverAll();
+        shop.payment.caller().onAbandoned(shop.payment, shop.payment.calls.removeFirst(), "down");
+        shop.intake.park(shop.intake.waitingSenders().getFirst().remove());
+        assertThat(shop.read(order).getStatus()).isEqualTo(Status.STUCK);
+
+        shop.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        shop.deliverAll();
+        assertThat(shop.read(order).getStatus()).isEqualTo(Status.REPLAYING);
+        assertThat(shop.payment.calls).hasSize(1);
+    }
+
+    @Test
     void anOrderIsChargedOnlyOnceItIsConfirmed() {
         Order order = bench.place("key");
         assertThat(order)

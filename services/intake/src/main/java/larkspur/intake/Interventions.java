@@ -1,7 +1,10 @@
 package larkspur.intake;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import larkspur.events.Events;
 import larkspur.events.Steps;
@@ -19,6 +22,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Transaction;
+import larkspur.rules.v1.Envelope;
 
 /** An operator's replay or cancellation of one order. Both are decided here, one at a time, so they can't race. */
 final class Interventions {
@@ -64,24 +68,30 @@ final class Interventions {
         if (stuck && holdExpiresAt != 0 && holdExpiresAt < tx.wallMillis() + HOLD_MARGIN.toMillis()) {
             return Optional.of(Refusal.HOLD_EXPIRED);
         }
+        Map<Step, Boolean> forwardByStep = new EnumMap<>(Step.class);
+        letters.forEach(letter -> forwardByStep.put(letter.getStep(), letter.getForward()));
+        List<Envelope> own = new ArrayList<>();
+        if (forwardByStep.remove(Step.DONE) != null) {
+            for (Envelope event : tx.takeParked(order.ref().key())) {
+                // Handed to intake again, news that a step has parked would only call for a second replay.
+                Progress.letterIn(order, event)
+                        .ifPresentOrElse(
+                                letter ->
+                                        forwardByStep.merge(letter.getStep(), letter.getForward(), Boolean::logicalOr),
+                                () -> own.add(event));
+            }
+        }
         order.change(row -> {
             DeadLetters.removeAll(order, row);
             History.add(row, row.getStep(), Outcome.REPLAYED, order.age());
             if (stuck) {
                 Attempts.restart(tx, row.setStatus(Status.REPLAYING).setReplays(row.getReplays() + 1));
             }
-            letters.forEach(letter -> showAhead(row, letter.getStep(), stuck && letter.getForward()));
+            forwardByStep.forEach((step, forward) -> showAhead(row, step, stuck && forward));
         });
-        for (OrderRow.Letter letter : letters) {
-            if (letter.getStep() == Step.DONE) {
-                tx.takeParked(order.ref().key()).forEach(tx::redeliver);
-            } else {
-                Replayed replayed = Replayed.newBuilder()
-                        .setResume(stuck && letter.getForward())
-                        .build();
-                order.publish(Steps.replayed(letter.getStep(), replayed));
-            }
-        }
+        own.forEach(tx::redeliver);
+        forwardByStep.forEach((step, forward) -> order.publish(Steps.replayed(
+                step, Replayed.newBuilder().setResume(stuck && forward).build())));
         return Optional.empty();
     }
 

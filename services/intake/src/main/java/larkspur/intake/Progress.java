@@ -13,6 +13,7 @@ import static larkspur.events.v1.Event.KindCase.STEP_PARKED;
 import static larkspur.events.v1.Event.KindCase.STOCK_RESERVED;
 import static larkspur.events.v1.Event.KindCase.UNDELIVERABLE;
 
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import larkspur.events.Events;
@@ -34,6 +35,7 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 
 /**
@@ -88,6 +90,24 @@ final class Progress {
                 stick(order, row, Reason.PROCESSING_ERROR);
             }
         });
+    }
+
+    /** The dead letter that an event would file, if it can be read. */
+    static Optional<OrderRow.Letter> letterIn(StoredOrder order, Envelope envelope) {
+        boolean forward = Events.is(envelope, STEP_PARKED) && !isStale(order, envelope.getReplay());
+        if (!forward && !Events.is(envelope, FOLLOW_UP_PARKED)) {
+            return Optional.empty();
+        }
+        try {
+            Event event = Events.open(envelope);
+            Parked parked = forward ? event.getStepParked() : event.getFollowUpParked();
+            return Optional.of(OrderRow.Letter.newBuilder()
+                    .setStep(parked.getStep())
+                    .setForward(forward)
+                    .build());
+        } catch (UnreadableException _) {
+            return Optional.empty();
+        }
     }
 
     private void on(KindCase kind, BiConsumer<StoredOrder, Event> handler) {
