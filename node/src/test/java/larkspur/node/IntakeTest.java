@@ -42,6 +42,25 @@ class IntakeTest {
     private final RulesBench bench = new RulesBench(1, 10);
 
     @Test
+    void aReversalThatOvertakesItsReplaySaysNothingOfTheNewHold() {
+        RulesBench shop = new RulesBench(1, 10);
+        Order order = shop.place("key");
+        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
+        shop.payment.abandon(true);
+        shop.ask(replay);
+        // Its handler throws, so it is tried again behind the replay of a void that was refused meanwhile.
+        var resume = shop.payment.waitingSenders().getFirst().remove();
+        shop.payment.caller().onInvalid(shop.payment, shop.payment.calls.removeFirst(), "400");
+        shop.deliverAll();
+        shop.ask(replay);
+        shop.payment.answer("nothing");
+        shop.payment.service.onEvent(shop.payment, resume);
+        shop.payment.answer("authorized");
+
+        assertThat(shop.read(order).getHold().name()).isEqualTo("HELD");
+    }
+
+    @Test
     void oneReplayIsEnoughWhenIntakeParkedTheNewsThatAStepHad() {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");

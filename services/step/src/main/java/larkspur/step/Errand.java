@@ -124,7 +124,8 @@ public final class Errand {
         if (current.getPhase() == Phase.REVERSING_TO_RESUME) {
             // The replay was waiting for this reversal, so the order is stuck again.
             save(refused.setPhase(Phase.REVERSING));
-            inReplay(current.getCall().getReplay()).announceParked(Reason.PROCESSING_ERROR, error);
+            inReplay(Math.max(work.replay(), current.getCall().getReplay()))
+                    .announceParked(Reason.PROCESSING_ERROR, error);
         } else {
             save(refused);
             announceFollowUpParked(Reason.PROVIDER_REFUSED, error);
@@ -176,16 +177,18 @@ public final class Errand {
         }
         if (current.getPhase() == Phase.REVERSING) {
             save(current.toBuilder().setPhase(Phase.PARKED));
+            // This is news of the call that was parked. The undo may belong to a later replay, whose own call is yet to
+            // come.
+            inReplay(current.getCall().getReplay()).announceUndone();
         } else {
             delete();
+            inReplay(Math.max(work.replay(), current.getEndedInReplay())).announceUndone();
         }
-
-        inReplay(current.getEndedInReplay()).announceUndone();
     }
 
-    /** This errand, speaking for a replay that may be later than the one in which its call began. */
+    /** This errand, speaking for a replay other than the one in which its call began. */
     private Errand inReplay(int replay) {
-        return replay > work.replay() ? new Errand(rules, new OrderWork(work.tx(), work.order(), replay)) : this;
+        return new Errand(rules, new OrderWork(work.tx(), work.order(), replay));
     }
 
     private void announceUndone() {
