@@ -61,6 +61,25 @@ class IntakeTest {
     }
 
     @Test
+    void aParkedReplayThatResumesNothingLeavesItsOrderMoving() {
+        RulesBench shop = new RulesBench(1, 10);
+        Order order = shop.place("key");
+        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
+        shop.payment.abandon(true);
+        shop.ask(replay);
+        var resume = shop.payment.waitingSenders().getFirst().remove();
+        shop.payment.caller().onInvalid(shop.payment, shop.payment.calls.removeFirst(), "400");
+        shop.deliverAll();
+        shop.ask(replay);
+        shop.payment.park(shop.payment.waitingSenders().getFirst().remove());
+        shop.payment.service.onEvent(shop.payment, resume);
+        shop.payment.answer("nothing");
+
+        assertThat(shop.payment.calls).hasSize(1);
+        assertThat(shop.read(order).getStatus()).isEqualTo(Status.REPLAYING);
+    }
+
+    @Test
     void oneReplayIsEnoughWhenIntakeParkedTheNewsThatAStepHad() {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");

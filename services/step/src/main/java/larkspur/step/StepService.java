@@ -22,6 +22,7 @@ import larkspur.events.v1.Replayed;
 import larkspur.events.v1.StepDelayed;
 import larkspur.rules.Caller;
 import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
@@ -79,7 +80,7 @@ public final class StepService implements Caller {
         Errand errand = errand(OrderWork.on(tx, event));
         boolean holdsOrderUp = Events.is(event, rules.startsOn())
                 ? errand.isNew()
-                : Events.is(event, replayed) && (errand.isParked() || hasParkedStart(tx, event));
+                : mayResume(event) && (errand.isParked() || hasParkedStart(tx, event));
         if (holdsOrderUp) {
             errand.announceParked(Reason.PROCESSING_ERROR, error);
         } else {
@@ -132,6 +133,16 @@ public final class StepService implements Caller {
             }
         }
         errand(work).replay(replay.getResume());
+    }
+
+    /** A replay of follow-ups alone holds nothing up: the one that resumes the order may still be on its way. */
+    private boolean mayResume(Envelope event) {
+        try {
+            return Events.is(event, replayed)
+                    && Steps.replayedIn(rules.step(), Events.open(event)).getResume();
+        } catch (UnreadableException _) {
+            return true;
+        }
     }
 
     private boolean hasParkedStart(Transaction tx, Envelope event) {
