@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
 import larkspur.replication.Limits;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
 
     private final Simulation simulation;
     private final Limits limits;
+    private final UnaryOperator<Machine> wrap;
     private final BiConsumer<SimulatedProcess, Stores> boot;
     private final Map<Integer, SimulatedDisk> disks = new HashMap<>();
     private final Map<Integer, Running> running = new HashMap<>();
@@ -46,6 +48,16 @@ public final class SimulatedCluster {
     }
 
     public SimulatedCluster(Simulation simulation, Limits limits, BiConsumer<SimulatedProcess, Stores> boot) {
+        this(simulation, limits, UnaryOperator.identity(), boot);
+    }
+
+    /** @param wrap may put something between the stores and their disk or network, such as a planted bug */
+    public SimulatedCluster(
+            Simulation simulation,
+            Limits limits,
+            UnaryOperator<Machine> wrap,
+            BiConsumer<SimulatedProcess, Stores> boot) {
+        this.wrap = wrap;
         this.simulation = simulation;
         this.limits = limits;
         this.boot = boot;
@@ -65,7 +77,7 @@ public final class SimulatedCluster {
                 disk,
                 new MemoryEngine(disk),
                 _ -> backgroundThread(process.loop(), simulation.newRandom()));
-        Stores stores = new RaftStores(machine, limits);
+        Stores stores = new RaftStores(wrap.apply(machine), limits);
         running.put(node, new Running(process, stores));
         boot.accept(process, stores);
     }
