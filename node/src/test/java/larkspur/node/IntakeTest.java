@@ -33,6 +33,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
+import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
 import org.junit.jupiter.api.Test;
@@ -45,14 +46,7 @@ class IntakeTest {
     void aReversalThatOvertakesItsReplaySaysNothingOfTheNewHold() {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");
-        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
-        shop.payment.abandon(true);
-        shop.ask(replay);
-        // Its handler throws, so it is tried again behind the replay of a void that was refused meanwhile.
-        var resume = shop.payment.waitingSenders().getFirst().remove();
-        shop.payment.caller().onInvalid(shop.payment, shop.payment.calls.removeFirst(), "400");
-        shop.deliverAll();
-        shop.ask(replay);
+        Envelope resume = overtakeAReplay(shop, order);
         shop.payment.answer("nothing");
         shop.payment.service.onEvent(shop.payment, resume);
         shop.payment.answer("authorized");
@@ -64,13 +58,7 @@ class IntakeTest {
     void aParkedReplayThatResumesNothingLeavesItsOrderMoving() {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");
-        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
-        shop.payment.abandon(true);
-        shop.ask(replay);
-        var resume = shop.payment.waitingSenders().getFirst().remove();
-        shop.payment.caller().onInvalid(shop.payment, shop.payment.calls.removeFirst(), "400");
-        shop.deliverAll();
-        shop.ask(replay);
+        Envelope resume = overtakeAReplay(shop, order);
         shop.payment.park(shop.payment.waitingSenders().getFirst().remove());
         shop.payment.service.onEvent(shop.payment, resume);
         shop.payment.answer("nothing");
@@ -336,5 +324,17 @@ class IntakeTest {
     private Reply list(String cursor) {
         return bench.ask(Request.newBuilder()
                 .setList(ListOrders.newBuilder().setCustomer("ada").setLimit(3).setCursor(cursor)));
+    }
+
+    /** Holds back a replay, as when its handler throws, and replays a void that was refused meanwhile. Returns the first. */
+    private static Envelope overtakeAReplay(RulesBench shop, Order order) {
+        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
+        shop.payment.abandon(true);
+        shop.ask(replay);
+        Envelope resume = shop.payment.waitingSenders().getFirst().remove();
+        shop.payment.caller().onInvalid(shop.payment, shop.payment.calls.removeFirst(), "400");
+        shop.deliverAll();
+        shop.ask(replay);
+        return resume;
     }
 }
