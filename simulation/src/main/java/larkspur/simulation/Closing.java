@@ -15,8 +15,8 @@ final class Closing {
 
     private static final Duration POLL = Duration.ofMillis(250);
 
-    /** A provider may execute a call this long after its caller gave up. */
-    private static final Duration LATEST_EFFECT = Duration.ofSeconds(4);
+    /** For this long after a caller has given up, a faulty provider may still execute its call or reset its connection. */
+    private static final Duration AFTERMATH = Duration.ofSeconds(4);
 
     private final World world;
     private final List<String> failures;
@@ -40,6 +40,8 @@ final class Closing {
         if (!comeToRest()) {
             return;
         }
+        world.simulation.runFor(AFTERMATH);
+        comeToRest();
         List<String> unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
         letters.forEach(Operators::requireExplained);
@@ -87,7 +89,7 @@ final class Closing {
 
     private void judge() {
         world.shoppers.stopLooking();
-        world.simulation.runFor(LATEST_EFFECT);
+
         List<Exchange> history = List.copyOf(world.clients.history());
         List<Exchange> audit = new ArrayList<>();
         for (String customer : world.shoppers.customers()) {

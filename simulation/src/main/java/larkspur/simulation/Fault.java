@@ -12,6 +12,8 @@ enum Fault {
     WIPED_DISK,
     ROLLED_BACK_DISK,
     PAUSE,
+    /** It also loses what its peers send meanwhile, and so wakes in the belief that it still leads. */
+    DEAF_PAUSE,
     ISOLATION,
     ONE_WAY_PARTITION,
     /** Between nodes, packets are lost, repeated and overtaken. */

@@ -17,6 +17,7 @@ import larkspur.load.history.Micros;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
 import larkspur.platform.Loop;
+import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
 import larkspur.simulators.Provider;
@@ -69,7 +70,7 @@ final class Fleet {
         this.hosts = Stream.generate(Host::new).limit(plan.nodes()).toList();
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.leaders = new Leaders(plan, plant, poison, story, cues);
-        this.cluster = new SimulatedCluster(simulation, plan.storage(), this::boot);
+        this.cluster = new SimulatedCluster(simulation, plan.storage(), this::planted, this::boot);
         plan.nodeNumbers().forEach(cluster::start);
     }
 
@@ -132,6 +133,18 @@ final class Fleet {
         keyWindow = window;
         plan.nodeNumbers().forEach(cluster::kill);
         plan.nodeNumbers().forEach(cluster::start);
+    }
+
+    private Machine planted(Machine machine) {
+        return new Machine(
+                machine.node(),
+                machine.loop(),
+                machine.ticker(),
+                plant.network(machine.network(), machine.loop()),
+                machine.random(),
+                plant.disk(machine.disk(), machine.loop()),
+                machine.engine(),
+                machine.threads());
     }
 
     private void boot(SimulatedProcess process, Stores stores) {

@@ -14,6 +14,7 @@ import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
+import larkspur.rules.v1.OutageClock;
 import larkspur.testkit.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -117,7 +118,7 @@ final class Leaders {
         return rows;
     }
 
-    /** Names the stores that have no leader, or have rows in these tables. */
+    /** Names the stores that have no leader, are in an outage, or have rows in these tables. */
     List<String> leftIn(SortedMap<Character, String> tables) {
         List<String> left = new ArrayList<>();
         for (int shard = 0; shard < plan.shards(); shard++) {
@@ -127,6 +128,10 @@ final class Leaders {
                 if (term == null || term.deposed || !term.process.isAlive()) {
                     left.add(id + " has no leader");
                     continue;
+                }
+                ByteString outage = term.store.get(Bytes.ofByte('C'));
+                if (outage != null && Bytes.decode(OutageClock.parser(), outage).getDown()) {
+                    left.add(id + " still finds its provider down");
                 }
                 tables.forEach((table, contents) -> scan(term, table, (_, _) -> {
                     left.add(id + " still has " + contents);

@@ -3,6 +3,7 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,7 +35,8 @@ record Plan(
 
     private static final Limits SMALL_LOG = new Limits(32 << 10, 16, 1 << 20, Duration.ofSeconds(5), 16 << 10, 8 << 20);
 
-    static Plan draw(Dice dice) {
+    static Plan of(long seed) {
+        Dice dice = new Dice(new SplittableRandom(~seed));
         int nodes = dice.oneOf(3, 3, 3, 4, 5, 6, 7);
         int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3);
         double faultShare = dice.oneOf(0.15, 0.4, 1.0);
@@ -55,20 +57,19 @@ record Plan(
                         .toList());
     }
 
-    /** Three nodes and one shard, where nothing happens but what a script does. */
-    static Plan scripted(Map<String, List<Integer>> serviceNodes, Duration retryBudget) {
+    Plan withOnly(List<Fault> kinds) {
         return new Plan(
-                3,
-                1,
+                nodes,
+                shards,
                 serviceNodes,
-                1000,
+                backlogLimit,
                 retryBudget,
-                Duration.ofSeconds(1),
-                SMALL_LOG,
-                1,
-                0,
-                Duration.ZERO,
-                List.of());
+                callTimeout,
+                storage,
+                customers,
+                orders,
+                storm,
+                kinds);
     }
 
     List<Integer> nodeNumbers() {

@@ -5,7 +5,6 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import larkspur.platform.StorageFailure;
@@ -17,19 +16,12 @@ import larkspur.platform.StorageFailure;
  * @param fingerprint of every answer and its time, so that two runs with the same one went alike
  */
 record Run(long seed, Plan plan, Story story, List<String> failures, long fingerprint) {
-    /** The seed's own plan, shoppers, operators and faults. */
-    static Run of(long seed, Plant plant) {
-        return of(seed, Plan.draw(new Dice(new SplittableRandom(~seed))), plant, world -> {
-            Operators operators = new Operators(world.simulation.loop(), world.dice(), world.story, world.clients);
-            Storm storm = new Storm(world);
-            world.providers.drawSettings();
-            world.shoppers.start();
-            operators.start();
-            storm.start();
-            world.simulation.runFor(world.plan.storm());
-            storm.end();
-            operators.stop();
-        });
+    static Run of(long seed) {
+        return of(seed, Plan.of(seed), Plant.NONE);
+    }
+
+    static Run of(long seed, Plan plan, Plant plant) {
+        return of(seed, plan, plant, Run::weather);
     }
 
     /** Plays a script, which must leave no fault in force, and then closes and judges the run. */
@@ -52,6 +44,18 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
         world.clients.history().forEach(exchange -> answers.update(exchange.toByteArray()));
         return new Run(
                 seed, plan, world.story, failures, world.simulation.network().packetsSent() << 32 | answers.getValue());
+    }
+
+    private static void weather(World world) {
+        Operators operators = new Operators(world.simulation.loop(), world.dice(), world.story, world.clients);
+        Storm storm = new Storm(world);
+        world.providers.drawSettings();
+        world.shoppers.start();
+        operators.start();
+        storm.start();
+        world.simulation.runFor(world.plan.storm());
+        storm.end();
+        operators.stop();
     }
 
     boolean passed() {

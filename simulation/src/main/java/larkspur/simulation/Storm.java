@@ -141,6 +141,18 @@ final class Storm {
             case WIPED_DISK -> loseDisk(fault, node, new SimulatedDisk(dice.random()));
             case ROLLED_BACK_DISK -> loseDisk(fault, node, backups.get(node));
             case PAUSE -> told(fault, node, process::pause, process::resume);
+            case DEAF_PAUSE ->
+                told(
+                        fault,
+                        node,
+                        () -> {
+                            process.pause();
+                            network.isolate(node);
+                        },
+                        () -> {
+                            process.resume();
+                            network.heal();
+                        });
             case ISOLATION -> told(fault, node, () -> network.isolate(node), network::heal);
             case ONE_WAY_PARTITION -> partition(node);
             case ROUGH_NETWORK ->

@@ -46,9 +46,7 @@ public final class Sweep implements Callable<Integer> {
             throw new ParameterException(spec.commandLine(), "COUNT and --threads must be at least 1");
         }
         try (ForkJoinPool pool = new ForkJoinPool(threads)) {
-            pool.submit(() -> LongStream.range(first, first + count)
-                            .parallel()
-                            .forEach(seed -> take(Run.of(seed, Plant.NONE))))
+            pool.submit(() -> LongStream.range(first, first + count).parallel().forEach(seed -> take(Run.of(seed))))
                     .join();
         }
         counts.forEach((what, times) -> say(String.format(Locale.ROOT, "%,14d  %s", times, what)));

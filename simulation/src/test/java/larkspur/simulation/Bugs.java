@@ -1,18 +1,46 @@
 package larkspur.simulation;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import larkspur.platform.Disk;
 import larkspur.platform.Loop;
+import larkspur.platform.Network;
 import larkspur.replication.Store;
+import larkspur.replication.v1.Answer;
+import larkspur.replication.v1.Envelope;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
+import larkspur.verify.checks.Promise;
 
 /** Mistakes that such a pipeline is prone to, each planted by wrapping something that a node is given. */
 enum Bugs implements Plant {
+    /** A sync of the log returns at once, and is done a little later. */
+    REPLY_BEFORE_FSYNC(Promise.P1, Fault.POWER_LOSS_EVERYWHERE) {
+        @Override
+        public Disk disk(Disk disk, Loop loop) {
+            return new LazyDisk(disk, loop);
+        }
+    },
+
+    /** A replica that starts takes it that its peers know nothing which it doesn't. */
+    NO_START_GATE(Promise.P1, Fault.WIPED_DISK, Fault.ISOLATION) {
+        @Override
+        public Network network(Network network, Loop loop) {
+            return new GatelessNetwork(network, loop);
+        }
+    },
+
     /** The mark is kept in memory, so the next leader doesn't have it. */
-    NO_INBOX_MARK {
+    NO_INBOX_MARK(Promise.P14, Fault.KILL) {
         @Override
         public Store store(Store store, Loop loop) {
             Map<ByteString, ByteString> marks = new HashMap<>();
@@ -35,7 +63,7 @@ enum Bugs implements Plant {
     },
 
     /** The provider is never asked to close a key in doubt, and the retry goes out under a new one. */
-    NEW_KEY_ON_RETRY {
+    NEW_KEY_ON_RETRY(Promise.P3, Fault.PROVIDER_FAULTS) {
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             HttpResponse nothing =
@@ -50,16 +78,137 @@ enum Bugs implements Plant {
         }
     },
 
-    /** A leader answers from its committed rows without asking whether it still leads. */
-    STALE_READ {
+    /** A leader answers a request that writes nothing at once, without asking whether it still leads. */
+    STALE_READ(Promise.P6, Fault.DEAF_PAUSE) {
         @Override
         public Store store(Store store, Loop loop) {
             return new SameStore(store) {
+                // A request's writes come straight after it asks to be answered, and any other rule reads first.
+                private Runnable onWrite;
+
                 @Override
-                public void whenConfirmed(Runnable task) {
-                    store.whenCommitted(task);
+                public void whenConfirmed(Runnable answer) {
+                    Loop.Timer atOnce = loop.schedule(Duration.ZERO, answer);
+                    onWrite = () -> {
+                        atOnce.cancel();
+                        store.whenConfirmed(answer);
+                    };
+                }
+
+                @Override
+                public ByteString get(ByteString key) {
+                    onWrite = null;
+                    return super.get(key);
+                }
+
+                @Override
+                public void put(ByteString key, ByteString value) {
+                    if (onWrite != null) {
+                        onWrite.run();
+                        onWrite = null;
+                    }
+                    super.put(key, value);
                 }
             };
+        }
+    };
+
+    final Promise breaks;
+
+    /** Narrowing the faults to these finds the bug in a few seeds, where the whole mix may need a hundred. */
+    @SuppressWarnings("ImmutableEnumChecker")
+    final List<Fault> exposedBy;
+
+    Bugs(Promise breaks, Fault... exposedBy) {
+        this.breaks = breaks;
+        this.exposedBy = List.of(exposedBy);
+    }
+
+    private record LazyDisk(Disk disk, Loop loop) implements Disk {
+        @Override
+        public File open(String path) {
+            return path.startsWith("log/") ? new LazyFile(disk.open(path), loop) : disk.open(path);
+        }
+
+        @Override
+        public List<String> list(String folder) {
+            return disk.list(folder);
+        }
+
+        @Override
+        public void rename(String from, String to) {
+            disk.rename(from, to);
+        }
+
+        @Override
+        public void delete(String path) {
+            disk.delete(path);
+        }
+    }
+
+    private record LazyFile(Disk.File file, Loop loop) implements Disk.File {
+        @Override
+        public void sync() {
+            loop.schedule(Duration.ofMillis(5), file::sync);
+        }
+
+        @Override
+        public long size() {
+            return file.size();
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return file.read(offset, length);
+        }
+
+        @Override
+        public void write(long offset, ByteBuffer bytes) {
+            file.write(offset, bytes);
+        }
+
+        @Override
+        public void close() {
+            file.close();
+        }
+    }
+
+    /** Answers each replica's first question to a peer on the spot, with an empty log. */
+    private static final class GatelessNetwork implements Network {
+        private final Network network;
+        private final Loop loop;
+        private final Set<String> answered = new HashSet<>();
+        private Receiver receiver;
+
+        GatelessNetwork(Network network, Loop loop) {
+            this.network = network;
+            this.loop = loop;
+        }
+
+        @Override
+        public void send(int node, Topic topic, MessageLite message) {
+            network.send(node, topic, message);
+            if (message instanceof Envelope question
+                    && question.hasAsk()
+                    && answered.add(question.getStore() + " " + node)) {
+                ByteString answer = question.toBuilder()
+                        .setAnswer(Answer.newBuilder().setLife(question.getAsk().getLife()))
+                        .build()
+                        .toByteString();
+                loop.execute(() -> {
+                    try {
+                        receiver.receive(node, answer);
+                    } catch (InvalidProtocolBufferException e) {
+                        throw new AssertionError(e);
+                    }
+                });
+            }
+        }
+
+        @Override
+        public void listen(Topic topic, Receiver newReceiver) {
+            receiver = newReceiver;
+            network.listen(topic, newReceiver);
         }
     }
 }

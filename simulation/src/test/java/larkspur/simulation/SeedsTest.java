@@ -20,7 +20,7 @@ class SeedsTest {
     void everyPromiseHoldsAndTheSeedsReachEveryFaultAndEnding() {
         List<Run> runs = LongStream.range(0, SEEDS)
                 .parallel()
-                .mapToObj(seed -> Run.of(seed, Plant.NONE))
+                .mapToObj(seed -> Run.of(seed))
                 .toList();
         runs.forEach(SeedsTest::assertPassed);
 
@@ -46,9 +46,9 @@ class SeedsTest {
 
     /** What a seed means shifts as the code changes, so each bug that one found also has a scripted test. */
     @ParameterizedTest
-    @ValueSource(longs = {328, 421, 625, 954, 1216, 1623, 2010, 5680, 6932, 14373, 15238})
+    @ValueSource(longs = {328, 421, 625, 954, 1216, 1623, 2010, 5680, 6932, 13663, 14373, 15238, 15619, 17915, 18490})
     void aSeedThatOnceFailedPasses(long seed) {
-        assertPassed(Run.of(seed, Plant.NONE));
+        assertPassed(Run.of(seed));
     }
 
     /** Another JVM has other identity hashes, and another order in its immutable sets and maps. */
@@ -66,7 +66,7 @@ class SeedsTest {
                 .redirectErrorStream(true)
                 .start();
         List<Long> fingerprints = LongStream.range(0, 4)
-                .mapToObj(seed -> Run.of(seed, Plant.NONE).fingerprint())
+                .mapToObj(seed -> Run.of(seed).fingerprint())
                 .toList();
 
         assertThat(fingerprints).doesNotHaveDuplicates();

@@ -1,0 +1,26 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A simulation that passes proves something only if it can fail. */
+class PlantedBugsTest {
+    private static final int MOST_SEEDS = 500;
+
+    @ParameterizedTest
+    @EnumSource
+    void aSeedSoonCatchesIt(Bugs bug) {
+        Run caught = LongStream.range(0, MOST_SEEDS)
+                .mapToObj(seed -> Run.of(seed, Plan.of(seed).withOnly(bug.exposedBy), bug))
+                .filter(run -> run.failures().stream().anyMatch(failure -> failure.startsWith(bug.breaks + " ")))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("No seed showed that " + bug + " breaks " + bug.breaks));
+
+        assertThat(caught.report())
+                .contains("Seed " + caught.seed() + " FAILED", bug.breaks.title, "the storm ends", " shows version ");
+        SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE));
+    }
+}
