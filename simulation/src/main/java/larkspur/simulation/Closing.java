@@ -49,14 +49,25 @@ final class Closing {
             world.story.tell("everything that is parked is replayed");
             world.story.count("runs that ended with a replay", 1);
             replaysOfEverything.add(world.story.micros());
-            operate("POST", "/v1/replays", "{}");
+            awaitJob(operate("POST", "/v1/replays", "{}").get("id").asString());
             comeToRest();
             unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         }
         failures.addAll(unfinished);
     }
 
-    /** A bulk job leaves no trace between its steps, so the cluster must be found at rest twice in a row. */
+    /** A job leaves no trace between its steps, so only its own word tells that it is over. */
+    private void awaitJob(String id) {
+        for (long polls = SETTLING_TIME.dividedBy(POLL); polls > 0; polls--) {
+            world.simulation.runFor(POLL);
+            if (operate("GET", "/v1/replays/" + id, "").get("state").asString().equals("finished")) {
+                return;
+            }
+        }
+        failures.add("The replay of everything never finished");
+    }
+
+    /** Twice in a row, since a forwarded request or a gate's verdict may be about to leave its first trace. */
     private boolean comeToRest() {
         boolean wasAtRest = false;
         for (long polls = SETTLING_TIME.dividedBy(POLL); polls > 0; polls--) {
