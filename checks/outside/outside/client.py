@@ -1,0 +1,91 @@
+"""The HTTP API, with every request about an order written to the record."""
+
+import asyncio
+import itertools
+import json
+import random
+import time
+from typing import Any
+from urllib.parse import quote
+
+from .cluster import Cluster
+from .record import Call, Intent, Recorder, View
+from .wire import Reply
+
+
+class Client:
+    """Sends each request to a node drawn at random, whether or not that node is up."""
+
+    def __init__(self, cluster: Cluster, recorder: Recorder, dice: random.Random) -> None:
+        self._nodes = cluster.nodes
+        self._recorder = recorder
+        self._dice = dice
+        self._walks = itertools.count()
+        self._storefront, self._operator = (
+            {"Authorization": f"Bearer {cluster.info[key]}", "Content-Type": "application/json"}
+            for key in ("storefront_key", "operator_key")
+        )
+
+    async def place(self, intent: Intent, respelled: bool = False) -> Call:
+        key = f'"{intent.key}"' if respelled else intent.key
+        body = json.dumps(intent.body, indent=1 if respelled else None, sort_keys=respelled, ensure_ascii=respelled)
+        headers = self._storefront | {"Idempotency-Key": key}
+        return await self._call("place", "POST", intent.customer, "", headers, body.encode(), intent=intent.number)
+
+    async def read(self, customer: str, order: str, kind: str = "read") -> Call:
+        return await self._call(kind, "GET", customer, f"/{order}", self._storefront, order=order)
+
+    async def wait(self, seen: View, wait_s: int) -> Call:
+        path = f"/{seen.id}?after_version={seen.version}&wait={wait_s}s"
+        facts = {"order": seen.id, "after_version": seen.version, "wait_s": wait_s}
+        return await self._call("wait", "GET", seen.customer, path, self._storefront, **facts)
+
+    async def act(self, verb: str, customer: str, order: str) -> Call:
+        return await self._call(verb, "POST", customer, f"/{order}/{verb}", self._operator, order=order)
+
+    async def walk(self, customer: str, limit: int, pages: int, kind: str = "list") -> None:
+        """Lists up to that many pages, each through any node. A try that fails counts as a page."""
+        walk, cursor = next(self._walks), ""
+        for _ in range(pages):
+            node, start = self._any_node(), time.time()
+            path = f"/v1/customers/{customer}/orders?limit={limit}&cursor={quote(cursor)}"
+            reply = await self._nodes[node].send("GET", path, self._storefront)
+            end = time.time()
+            page = reply.json() if reply.status == 200 else {"orders": [], "next_cursor": cursor}
+            cursor, views = page["next_cursor"], [View.of(order) for order in page["orders"]]
+            facts = {"walk": walk, "more": cursor is not None}
+            self._recorder.add(Call(kind, node, start, end, reply.status, _code(reply), customer, views, **facts))
+            if cursor is None:
+                return
+            if reply.status != 200:
+                await asyncio.sleep(0.1)
+
+    async def replay_all(self) -> None:
+        node, start = self._any_node(), time.time()
+        reply = await self._nodes[node].send("POST", "/v1/replays", self._operator, b"{}")
+        self._recorder.add(Call("replay_all", node, start, time.time(), reply.status, _code(reply), "", []))
+
+    async def ask(self, path: str) -> Any:
+        """An operator's question, which is not recorded. None unless it is answered."""
+        reply = await self._nodes[self._any_node()].send("GET", path, self._operator)
+        return reply.json() if reply.status == 200 else None
+
+    async def _call(
+        self, kind: str, method: str, customer: str, path: str, headers: dict[str, str], body: bytes = b"", **facts: Any
+    ) -> Call:
+        node, start = self._any_node(), time.time()
+        path = f"/v1/customers/{customer}/orders{path}"
+        reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
+        end = time.time()
+        views = [View.of(reply.json())] if reply.status in (200, 202) else []
+        facts["replayed"] = reply.headers.get("idempotent-replayed") == "true"
+        call = Call(kind, node, start, end, reply.status, _code(reply), customer, views, **facts)
+        self._recorder.add(call)
+        return call
+
+    def _any_node(self) -> int:
+        return self._dice.randrange(len(self._nodes))
+
+
+def _code(reply: Reply) -> str | None:
+    return reply.json()["code"] if reply.headers.get("content-type") == "application/problem+json" else None

@@ -1,0 +1,118 @@
+"""The processes of one `larkspur up`, handled through cluster.json alone."""
+
+import asyncio
+import contextlib
+import json
+import os
+import selectors
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from . import proxy
+from .wire import Server
+
+LAUNCHER = Path(__file__).resolve().parents[3] / "larkspur"
+
+
+class Cluster:
+    def __init__(self, folder: Path, port: int, size: int) -> None:
+        self.folder = folder
+        self.size = size
+        self.info: dict[str, Any] = {}
+        self.nodes = [Server(f"http://127.0.0.1:{port + node}") for node in range(size)]
+        self._port = port
+        self._pidfds: dict[int, int] = {}  # unlike a pid, these can't come to mean another process
+        self._proxy: subprocess.Popen[bytes] | None = None
+        self._supervisors: dict[int, asyncio.Task[None]] = {}
+
+    async def up(self, *options: str) -> None:
+        await self._larkspur("up", "--nodes", str(self.size), "--port", str(self._port), *options)
+        self.info = json.loads((self.folder / "cluster.json").read_text())
+        self._pidfds = {node: os.pidfd_open(entry["pid"]) for node, entry in enumerate(self.info["nodes"])}
+
+    async def down(self) -> None:
+        for supervisor in self._supervisors.values():
+            supervisor.cancel()
+        for node in self._pidfds:
+            self.signal(node, signal.SIGCONT)
+        await self._larkspur("down")
+        if self._proxy:
+            self._proxy.kill()
+
+    async def _larkspur(self, command: str, *options: str) -> None:
+        arguments = [LAUNCHER, command, "--dir", self.folder, *options]
+        done = await asyncio.to_thread(subprocess.run, arguments, capture_output=True, text=True)
+        if done.returncode:
+            raise RuntimeError(f"larkspur {command} failed: {done.stdout}{done.stderr}")
+
+    async def route_through_proxy(self) -> None:
+        """Restarts the nodes, each with --peers that lead to the others through the proxy."""
+        command = [sys.executable, "-P", proxy.__file__, str(self._port), str(self.size)]
+        self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
+        await self.stop(range(self.size), signal.SIGTERM)
+        for node, entry in enumerate(self.info["nodes"]):
+            ports = [proxy.proxy_port(self._port, node, other) for other in range(self.size)]
+            ports[node] = proxy.peer_port(self._port, node)
+            entry["command"] += ["--peers", ",".join(f"127.0.0.1:{port}" for port in ports)]
+            self.start(node)
+        await self.await_ready()
+
+    def cut(self, links: Iterable[proxy.Link], reset: bool = False) -> None:
+        assert self._proxy and self._proxy.stdin
+        self._proxy.stdin.write(json.dumps([list(links), reset]).encode() + b"\n")
+
+    def data_dir(self, node: int) -> Path:
+        return Path(self.info["nodes"][node]["data_dir"])
+
+    def log(self, node: int) -> Path:
+        return Path(self.info["nodes"][node]["log"])
+
+    def start(self, node: int) -> None:
+        with self.log(node).open("ab") as log:
+            process = subprocess.Popen(self.info["nodes"][node]["command"], stdout=log, stderr=log)
+        self._pidfds[node] = os.pidfd_open(process.pid)
+
+    def supervise(self, node: int) -> None:
+        """From now on the node may halt, and is started again as a service manager would."""
+
+        async def keep_running() -> None:
+            while True:
+                await asyncio.sleep(0.5)
+                if not self.running(node):
+                    self.start(node)
+
+        self._supervisors[node] = asyncio.create_task(keep_running())
+
+    def signal(self, node: int, number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self._pidfds[node], number)
+
+    def running(self, node: int) -> bool:
+        with selectors.DefaultSelector() as exits:
+            exits.register(self._pidfds[node], selectors.EVENT_READ)
+            return not exits.select(0)
+
+    async def stop(self, nodes: Iterable[int], number: int = signal.SIGKILL) -> None:
+        nodes = list(nodes)
+        for node in nodes:
+            self.signal(node, number)
+        while any(map(self.running, nodes)):
+            await asyncio.sleep(0.02)
+
+    async def await_ready(self, patience_s: float = 60) -> list[str]:
+        """Waits for /readyz on every node. Returns what is wrong if one exits or the time runs out."""
+        deadline = time.monotonic() + patience_s
+        while True:
+            unsupervised = self._pidfds.keys() - self._supervisors.keys()
+            if exited := [f"node {node} exited" for node in unsupervised if not self.running(node)]:
+                return exited
+            replies = await asyncio.gather(*(server.send("GET", "/readyz") for server in self.nodes))
+            late = [f"node {node}: {reply.body!r}" for node, reply in enumerate(replies) if reply.status != 200]
+            if not late or time.monotonic() > deadline:
+                return late
+            await asyncio.sleep(0.1)

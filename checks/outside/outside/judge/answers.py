@@ -1,0 +1,176 @@
+"""Promises that the answers keep among themselves, whatever the ledgers say."""
+
+import math
+
+from ..record import FINAL, Call, View, digest, total
+from .evidence import Evidence, Sighting, group
+from .verdicts import Verdicts
+
+STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
+CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
+REFUSALS = ("backlog_full", "storage_full")
+DOCUMENTED = {
+    "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
+    "foreign": {(404, "not_found")},
+    "replay": {(202, None)},
+    "replay_all": {(202, None)},
+    "cancel": {(202, None), (409, "not_stuck")},
+}
+UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
+
+
+def nothing_is_lost(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        verdicts.expect(
+            "P2", order.audited, "the audit lacks an order", order.id, order.sightings[:1], order.entries[:1]
+        )
+        settled = order.audited and order.audited.status in FINAL
+        if order.audited:
+            verdicts.expect("P14", settled, "not final at the end", order.audited, *order.entries)
+        if any(fault.start - 1 < order.accepted < fault.end for fault in evidence.node_faults):
+            verdicts.expect("P1", settled, "accepted around a node fault, then lost or left open", order.sightings[-1])
+    for call in evidence.record.calls:
+        if call.order and call.kind != "foreign" and call.status in (200, 202, 404):
+            verdicts.expect("P2", call.status != 404, "404 for an order that had been shown", call)
+
+
+def status_moves_forward(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        first_of_state: dict[View, Sighting] = {}
+        first_of_version: dict[int, Sighting] = {}
+        for later in order.sightings:
+            for earlier in first_of_state.values():
+                if earlier.end < later.start:
+                    verdicts.expect("P6", _may_follow(earlier.view, later.view), "went back", earlier, later)
+            twin = first_of_version.setdefault(later.view.version, later)
+            if twin is not later:
+                verdicts.expect("D2", twin.view == later.view, "two states under one version", twin, later)
+            first_of_state.setdefault(later.view, later)
+
+
+def _may_follow(a: View, b: View) -> bool:
+    if b.version < a.version or CHARGES[b.charge] < CHARGES[a.charge]:
+        return False
+    if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
+        return False
+    if a.status in FINAL:
+        return (b.status, b.reason, b.replays) == (a.status, a.reason, a.replays)
+    if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
+        return b.status != "pending" and b.replays > a.replays
+    return b.status != "pending" or a.status == "pending"
+
+
+def lists_are_whole(evidence: Evidence, verdicts: Verdicts) -> None:
+    """The audit's sequence must agree with real time, and every other listing must be a gapless part of it."""
+    audits = {
+        customer: [view.id for page in pages for view in page.views]
+        for customer, pages in group(evidence.calls["audit"], lambda call: call.customer).items()
+    }
+    for customer, ids in audits.items():
+        verdicts.expect("P7", len(ids) == len(set(ids)), "the audit repeats an order", customer)
+        earliest_known = math.inf
+        for order in map(evidence.orders.__getitem__, ids):
+            verdicts.expect("P7", order.sent < earliest_known, "listed below an older order", order.audited)
+            earliest_known = min(earliest_known, order.known)
+    answered = (call for call in evidence.calls["list"] if call.status == 200)
+    for pages in group(answered, lambda call: call.walk).values():
+        _check_walk(evidence, verdicts, pages, audits.get(pages[0].customer, []))
+    for call in evidence.record.calls:
+        if call.views or call.kind == "foreign":
+            own = all(view.customer == call.customer and call.order in (None, view.id) for view in call.views)
+            verdicts.expect("P7", own, "shown another order than the one asked for, or another customer's", call)
+
+
+def _check_walk(evidence: Evidence, verdicts: Verdicts, pages: list[Call], audit: list[str]) -> None:
+    listed = [view.id for page in pages for view in page.views]
+    shown = set(listed)
+    covered = audit[: audit.index(listed[-1]) + 1] if pages[-1].more and listed and listed[-1] in audit else audit
+    unlisted = (evidence.orders[order] for order in covered if order not in shown)
+    missing = [order.sightings[0] for order in unlisted if order.known < pages[0].start]
+    verdicts.expect("P7", not missing, "a listing lacks an order that was shown before it began", *missing[:2], *pages)
+    verdicts.expect("P7", listed == [order for order in covered if order in shown], "repeated or unsorted", *pages)
+
+
+def one_key_makes_one_order(evidence: Evidence, verdicts: Verdicts) -> None:
+    real = [order for order in evidence.orders.values() if order.intent]
+    by_key = group(real, lambda order: (order.intent.customer, order.intent.key))
+    for orders in by_key.values():
+        verdicts.expect("P17", len(orders) == 1, "two orders under one key", *(order.sightings[0] for order in orders))
+    for number, calls in evidence.placings.items():
+        intent = evidence.intents[number]
+        orders = by_key.get((intent.customer, intent.key), [])
+        firsts = [call for call in calls if call.views and not call.replayed]
+        verdicts.expect("P17", len(firsts) <= 1, "two answers without Idempotent-Replayed", *firsts)
+        for call in calls:
+            if call.views:
+                verdicts.expect("P17", call.views[0].intent == number, "given the order of another body", intent, call)
+            elif call.code == "key_reused":
+                other = any(order.intent != intent and order.sent < call.end for order in orders)
+                verdicts.expect("P17", other, "key_reused, but no other body has the key", intent, call)
+            elif call.code in REFUSALS:
+                known = any(order.known < call.start for order in orders)
+                verdicts.expect("P9", not known, "refused although its key has an order", intent, call)
+
+
+def orders_are_as_sent(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        calls = evidence.placings.get(order.intent.number, []) if order.intent else []
+        possible = any(call.status == 202 or (call.status, call.code) in UNDECIDED for call in calls)
+        verdicts.expect("P18", possible, "never sent, or refused every time", order.id, *calls)
+        if order.intent:
+            body, first = order.intent.body, order.sightings[0].view
+            sent = order.intent.customer, digest(body), total(body), first.accepted_at
+            shown = {(view.customer, view.digest, view.total, view.accepted_at) for *_, view in order.sightings}
+            verdicts.expect("P19", shown == {sent}, "shown with other content than was sent", order.intent, shown)
+
+
+def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
+    for call in evidence.calls["replay"] + evidence.calls["cancel"]:
+        if not call.views:
+            continue
+        order = evidence.orders[call.order]
+        if call.kind == "cancel":
+            done = order.audited and order.audited.status == "cancelled"
+            verdicts.expect("P13", done, "an acknowledged cancellation did not hold", call, order.audited)
+        else:
+            stuck = [seen for seen in order.sightings if seen.end < call.start and seen.view.status == "stuck"]
+            moved = not stuck or call.views[0].status != "stuck" or call.views[0].replays > stuck[-1].view.replays
+            verdicts.expect("P13", moved, "an acknowledged replay did nothing", *stuck[-1:], call)
+    for order in evidence.orders.values():
+        if order.audited and (order.audited.replays or order.audited.status in ("stuck", "cancelled")):
+            verdicts.expect("P13", order.audited.status != "stuck", "stuck at the end", order.audited)
+            for seen in order.sightings:
+                for verb, done in (("replay", seen.view.replays), ("cancel", seen.view.status == "cancelled")):
+                    if done:
+                        verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)
+
+
+def waits_end_in_time(evidence: Evidence, verdicts: Verdicts) -> None:
+    for call in evidence.calls["wait"]:
+        if not call.views or any(f.start < call.end and call.start < f.end for f in evidence.node_faults):
+            continue
+        if call.views[0].version <= call.after_version:
+            verdicts.expect("D3", call.end - call.start > call.wait_s - 0.05, "ended early with no change", call)
+        changes = [seen for seen in evidence.orders[call.order].sightings if seen.view.version > call.after_version]
+        missed = changes and max(changes[0].end, call.start) < call.end - 1.5
+        verdicts.expect("D3", not missed, "went on for 1.5 s after another reader saw a change", *changes[:1], call)
+
+
+def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
+    for call in evidence.record.calls:
+        answer = call.status, call.code
+        if call.status:
+            known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
+            verdicts.expect("D5", known, "an answer that this request should not get", call)
+
+
+CHECKS = (
+    nothing_is_lost,
+    status_moves_forward,
+    lists_are_whole,
+    one_key_makes_one_order,
+    orders_are_as_sent,
+    operators_are_obeyed,
+    waits_end_in_time,
+    answers_are_documented,
+)

@@ -1,0 +1,144 @@
+"""Promises about money and goods, of which the ledgers are the truth."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from itertools import pairwise
+from typing import Any
+
+from ..record import FINAL, Intent, total
+from .evidence import CLOCK_SLACK_S, UNDO, Evidence, Order, Sighting, group
+from .verdicts import Verdicts
+
+REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
+WITHOUT_EFFECT = ("refused", "throttled", "collapsed")
+
+
+def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        for promise, operation in (("P3", "authorize"), ("P4", "reserve")):
+            effects = order.effects[operation]
+            if not effects:
+                continue
+            replays = order.audited.replays if order.audited else 0
+            apart = all(max(a.until, evidence.asked("replay", order)) < b.entry.at for a, b in pairwise(effects))
+            verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
+            undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
+            if undos:
+                verdicts.expect(promise, len(undos) <= len(effects), "undone twice", *order.entries)
+        for promise, operation in (("P3", "capture"), ("P5", "book")):
+            if effects := order.effects[operation]:
+                verdicts.expect(promise, len(effects) == 1, f"{operation} twice", *order.entries)
+        keyed = (entry for entry in order.entries if entry.operation in (*UNDO, "capture"))
+        for entries in group(keyed, lambda entry: (entry.operation, entry.key)).values():
+            entries.sort(key=lambda entry: entry.received)
+            harmless = all(entry.result in WITHOUT_EFFECT for entry in entries[:-1])
+            verdicts.expect("D4", harmless, "a key was sent again after a call that was not refused", *entries)
+
+
+def status_is_honest(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        for seen in order.sightings:
+            lies = list(_unfounded_claims(order, seen))
+            verdicts.expect("P15", not lies, "claims what no ledger shows", lies, seen, *order.entries)
+            lies = list(_false_denials(order, seen))
+            stuck = seen.view.status == "stuck"
+            verdicts.expect(
+                "P12" if stuck else "P15", not lies, "denies what a ledger shows", lies, seen, *order.entries
+            )
+
+
+def _unfounded_claims(order: Order, seen: Sighting) -> Iterator[str]:
+    view, by = seen.view, seen.end + CLOCK_SLACK_S
+    confirmed = view.status == "confirmed"
+    claims = {
+        "authorize": view.hold == "held" or view.step in ("stock", "shipping") or confirmed,
+        "reserve": view.step == "shipping" or confirmed,
+        "book": confirmed,
+        "capture": view.charge == "charged",
+    }
+    for operation, claimed in claims.items():
+        if claimed and not any(effect.entry.at <= by for effect in order.effects[operation]):
+            yield operation
+    if view.tracking_number not in (None, *(effect.entry.tracking_number for effect in order.effects["book"])):
+        yield "tracking_number"
+    if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
+        yield "rejected"
+    if view.charge != "uncharged" and not confirmed:
+        yield "charge"
+
+
+def _false_denials(order: Order, seen: Sighting) -> Iterator[str]:
+    view, before = seen.view, seen.start - CLOCK_SLACK_S
+    if view.charge == "uncharged" and any(e.operation == "capture" and e.received < before for e in order.entries):
+        yield "charge"
+    if view.hold == "none":
+        replayed_since = order.audited and order.audited.replays > view.replays
+        at_rest = view.status in ("stuck", *FINAL) and not replayed_since
+        for hold in order.effects["authorize"]:
+            if hold.until > seen.end + CLOCK_SLACK_S and (at_rest or hold.entry.at < before):
+                yield "hold"
+
+
+def all_or_nothing(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        if order.audited and order.audited.status in FINAL:
+            confirmed = order.audited.status == "confirmed"
+            live = [len(order.live(operation)) for operation in order.effects]
+            verdicts.expect("P16", set(live) == {int(confirmed)}, "partly done", order.audited, *order.entries)
+            rest = ("held", "charged") if confirmed else ("none", "uncharged")
+            at_rest = (order.audited.hold, order.audited.charge) == rest
+            verdicts.expect("P14", at_rest, "hold or charge unsettled at the end", order.audited, *order.entries)
+
+
+def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
+    for order in evidence.orders.values():
+        if not order.intent:
+            continue
+        for operation, wanted in _contents(order.intent).items():
+            for entry, _ in order.effects[operation]:
+                same = all(entry.contents[name] == value for name, value in wanted.items())
+                verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
+        for step, needs in (("reserve", ["authorize"]), ("book", ["authorize", "reserve"]), ("capture", list(UNDO))):
+            for entry, _ in order.effects[step]:
+                covered = all(
+                    any(
+                        done.entry.at <= entry.at + CLOCK_SLACK_S and entry.at < done.until
+                        for done in order.effects[need]
+                    )
+                    for need in needs
+                )
+                verdicts.expect("P19", covered, f"{step} without a live {' and '.join(needs)}", *order.entries)
+
+
+def _contents(intent: Intent) -> dict[str, dict[str, Any]]:
+    body = intent.body
+    money = {"amount": total(body), "currency": body["currency"]}
+    lines = [{"sku": line["sku"], "quantity": line["quantity"]} for line in body["lines"]]
+    goods = {"customer": intent.customer, "lines": lines}
+    return {
+        "authorize": money | {"customer": intent.customer, "payment_token": body["payment_token"]},
+        "capture": money,
+        "reserve": goods,
+        "book": goods | {"ship_to": body["ship_to"]},
+    }
+
+
+def stock_adds_up(evidence: Evidence, verdicts: Verdicts) -> None:
+    scarce = {stock.sku for stock in evidence.record.stock}
+    sold: Counter[str] = Counter()
+    for order in evidence.orders.values():
+        if not (order.intent and order.audited):
+            continue
+        units = {line["sku"]: line["quantity"] for line in order.intent.body["lines"]}
+        if order.audited.status == "confirmed":
+            sold.update(units)
+        if order.audited.reason == "out_of_stock":
+            short = scarce & units.keys() and order.first("out_of_stock") < math.inf
+            verdicts.expect("P20", short, "sold out although the warehouse never said so", order.intent, *order.entries)
+    for stock in evidence.record.stock:
+        whole = stock.free_at_end >= 0 and sold[stock.sku] + stock.free_at_end == stock.units
+        verdicts.expect("P20", whole, "sold and free units are not the stock", stock, sold[stock.sku])
+
+
+CHECKS = (nothing_happens_twice, status_is_honest, all_or_nothing, calls_are_as_ordered, stock_adds_up)

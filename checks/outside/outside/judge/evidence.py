@@ -1,0 +1,105 @@
+"""The record, indexed by order."""
+
+import math
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple, TypeVar
+
+from ..record import Call, Entry, Fault, Intent, Record, View
+
+T = TypeVar("T")
+K = TypeVar("K", bound=Hashable)
+
+CLOCK_SLACK_S = 0.002  # between the client's times and the ledgers'
+UNDO = {"authorize": "void", "reserve": "release", "book": "unbook"}
+DECIDING_RESULTS = ("declined", "out_of_stock", "undeliverable", "booked")
+
+
+def group(items: Iterable[T], key: Callable[[T], K]) -> dict[K, list[T]]:
+    groups: dict[K, list[T]] = defaultdict(list)
+    for item in items:
+        groups[key(item)].append(item)
+    return groups
+
+
+class Sighting(NamedTuple):
+    start: float
+    end: float
+    kind: str
+    node: int
+    view: View
+
+
+class Effect(NamedTuple):
+    entry: Entry
+    until: float  # when it was undone, or infinity
+
+
+@dataclass
+class Order:
+    """All that is known under one id, from any source."""
+
+    id: str
+    sightings: list[Sighting] = field(default_factory=list)  # by end
+    entries: list[Entry] = field(default_factory=list)
+    effects: dict[str, list[Effect]] = field(default_factory=dict)
+    intent: Intent | None = None
+    audited: View | None = None
+    sent: float = math.inf
+    accepted: float = math.inf  # when the first 202 arrived
+    known: float = math.inf  # when any answer first showed it
+
+    def first(self, *results: str) -> float:
+        """When a provider first gave one of these results."""
+        return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
+
+    def live(self, operation: str) -> list[Effect]:
+        return [effect for effect in self.effects[operation] if effect.until == math.inf]
+
+
+class Evidence:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.intents = {intent.number: intent for intent in record.intents}
+        self.calls = group(record.calls, lambda call: call.kind)
+        self.placings = group(self.calls["place"], lambda call: call.intent)
+        self.node_faults = [fault for fault in record.faults if fault.on_nodes]
+        self.orders: dict[str, Order] = {}
+        self._requests = group(self.calls["replay"] + self.calls["cancel"], lambda call: (call.kind, call.order))
+        self._first_replay_all = min((call.start for call in self.calls["replay_all"]), default=math.inf)
+        for call in sorted(record.calls, key=lambda call: call.end):
+            for view in call.views:
+                self._add_sighting(call, view)
+        for entry in record.ledger:
+            self._order(entry.order).entries.append(entry)
+        for order in self.orders.values():
+            order.effects = {operation: _effects(order.entries, operation) for operation in (*UNDO, "capture")}
+
+    def periods(self, name: str) -> list[Fault]:
+        return [fault for fault in self.record.faults if fault.name == name]
+
+    def asked(self, verb: str, order: Order) -> float:
+        """When an operator first sent a request that could replay, or cancel, this order."""
+        alone = min((call.start for call in self._requests.get((verb, order.id), [])), default=math.inf)
+        return min(alone, self._first_replay_all) if verb == "replay" else alone
+
+    def _order(self, order: str) -> Order:
+        return self.orders.get(order) or self.orders.setdefault(order, Order(order))
+
+    def _add_sighting(self, call: Call, view: View) -> None:
+        order = self._order(view.id)
+        if not order.sightings:
+            order.known, order.intent = call.end, self.intents.get(view.intent)
+            order.sent = min((placing.start for placing in self.placings.get(view.intent, [])), default=math.inf)
+        order.sightings.append(Sighting(call.start, call.end, call.kind, call.node, view))
+        if call.kind == "place":
+            order.accepted = min(order.accepted, call.end)
+        if call.kind == "audit":
+            order.audited = view
+
+
+def _effects(entries: list[Entry], operation: str) -> list[Effect]:
+    undone = {seq: undo.at for undo in entries if undo.operation == UNDO.get(operation) for seq in undo.undone}
+    done = (entry for entry in entries if entry.executed and entry.operation == operation)
+    return [Effect(entry, undone.get(entry.seq, math.inf)) for entry in done]

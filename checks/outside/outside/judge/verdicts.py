@@ -1,0 +1,52 @@
+"""The promises, and the count of evidence for and against each."""
+
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from functools import partial
+
+PROMISES = {
+    "P1": "Orders accepted just before a node fault survive and settle",
+    "P2": "Accepted orders are never lost",
+    "P3": "Never charged twice",
+    "P4": "Never reserved twice",
+    "P5": "Never shipped twice",
+    "P6": "Status only moves forward",
+    "P7": "The owner, and nobody else, sees an order at once",
+    "P8": "With payment down, orders are accepted up to the limit",
+    "P9": "Past the limit they are refused, but never a repeated key",
+    "P10": "A waiting order shows its attempt and reason",
+    "P11": "After the budget it reads stuck, and not before",
+    "P12": "Stuck means uncharged",
+    "P13": "Replays and cancellations take effect, and only on stuck orders",
+    "P14": "Every order settles",
+    "P15": "Status is honest",
+    "P16": "All or nothing",
+    "P17": "One key makes one order",
+    "P18": "No phantom orders",
+    "P19": "The right things, in a safe sequence",
+    "P20": "No overselling and no false sold-out",
+    "P21": "Retries back off, and recovery is no stampede",
+    "P22": "A poison order blocks nothing else",
+    "P23": "A node fault stalls accepts only briefly, and repeats few calls",
+    "D1": "After each fault every node becomes ready again",
+    "D2": "One version of an order is one state",
+    "D3": "A wait ends at a change or when its time is up",
+    "D4": "A key that may have executed is never sent again",
+    "D5": "Every answer is a documented one, and mistakes are named",
+    "D6": "No token or API key reaches a node's log",
+}
+STORIES_KEPT = 5
+
+
+@dataclass
+class Verdicts:
+    checked: Counter[str] = field(default_factory=Counter)
+    broken: Counter[str] = field(default_factory=Counter)
+    stories: dict[str, list[str]] = field(default_factory=partial(defaultdict, list))
+
+    def expect(self, promise: str, held: object, otherwise: str, *exhibits: object) -> None:
+        self.checked[promise] += 1
+        if not held:
+            self.broken[promise] += 1
+            if sum(story.startswith(otherwise) for story in self.stories[promise]) < STORIES_KEPT:
+                self.stories[promise].append("\n    ".join([otherwise, *map(str, exhibits)]))

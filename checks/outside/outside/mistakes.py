@@ -1,0 +1,78 @@
+"""Requests as people get them wrong, each with the answer that docs/api.md gives for it."""
+
+import json
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from .cluster import Cluster
+from .record import Probe, Recorder
+
+ORDERS = "/v1/customers/clumsy/orders"
+LINE = {"sku": "TEAPOT-1", "quantity": 2, "unit_price": 1999}
+ADDRESS = {"name": "A. Shopper", "line1": "1 High Street", "city": "Springfield", "postal_code": "1", "country": "US"}
+ORDER = {"lines": [LINE], "currency": "USD", "payment_token": "tok_123", "ship_to": ADDRESS}
+
+
+class Mistake(NamedTuple):
+    status: int
+    named: str  # what the answer must mention
+    method: str = "POST"
+    path: str = ORDERS
+    body: bytes = json.dumps(ORDER).encode()
+    headers: dict[str, str | None] = {}
+
+
+def _order(named: str, **changes: Any) -> Mistake:
+    return Mistake(400, named, body=json.dumps(ORDER | changes).encode())
+
+
+def _mistakes(operator_key: str) -> Iterator[Mistake]:
+    for quantity in (0, -1, 1.5, "2", None, 1_000_001, 10**30):
+        yield _order("lines[0].quantity", lines=[LINE | {"quantity": quantity}])
+    for price in (19.99, -1, "1999"):
+        yield _order("lines[0].unit_price", lines=[LINE | {"unit_price": price}])
+    for lines in ([], [LINE] * 101, LINE, None):
+        yield _order("lines", lines=lines)
+    for currency in ("$", "dollars", "ZZZ", ""):
+        yield _order("currency", currency=currency)
+    for name, value in (("country", "UK"), ("country", "USA"), ("postal_code", 12345), ("name", " "), ("zip", "1")):
+        yield _order(f"ship_to.{name}", ship_to=ADDRESS | {name: value})
+    for name in ("line\nbreak", "x" * 256):
+        yield _order("ship_to.name", ship_to=ADDRESS | {"name": name})
+    yield _order("paymentToken", paymentToken="tok_123")
+    yield _order("total", lines=[LINE | {"quantity": 1_000_000, "unit_price": 2**52}])
+    for body in (b"", b"[]", b"{'lines': []}", json.dumps(ORDER).encode()[:-1], json.dumps(ORDER).encode() * 2):
+        yield Mistake(400, "invalid_request", body=body)
+    yield Mistake(400, "currency", body=b'{"currency": "EUR", ' + json.dumps(ORDER).encode()[1:])
+    yield Mistake(400, "UTF-8", body=json.dumps(ORDER).replace("Shopper", "Müller").encode("latin-1"))
+    yield Mistake(413, "too_large", body=json.dumps(ORDER).encode() + b" " * 65_536)
+    for key in (None, "", "k" * 256):
+        yield Mistake(400, "Idempotency-Key", headers={"Idempotency-Key": key})
+    for authorization in (None, "Bearer", "Bearer null"):
+        yield Mistake(401, "unauthorized", headers={"Authorization": authorization})
+    yield Mistake(403, "forbidden", headers={"Authorization": f"Bearer {operator_key}"})
+    yield Mistake(415, "application/json", headers={"Content-Type": "application/x-www-form-urlencoded"})
+    yield Mistake(415, "unsupported_media_type", headers={"Content-Encoding": "gzip"})
+    for customer in ("ada@example.com", "a%20b", "c" * 65):
+        yield Mistake(400, "customer", path=f"/v1/customers/{customer}/orders")
+    yield Mistake(404, "not_found", path="/v1/orders")
+    yield Mistake(405, "method_not_allowed", method="PUT")
+    yield Mistake(403, "forbidden", "GET", "/v1/dead-letters", b"")
+    yield Mistake(403, "forbidden", path="/v1/replays", body=b"{}")
+    yield Mistake(404, "not_found", "GET", f"{ORDERS}/undefined", b"")
+    for query in ("limit=0", "limit=101", "limit=ten", "limit=1&limit=2", "page=2", "cursor=null"):
+        yield Mistake(400, query.split("=")[0], "GET", f"{ORDERS}?{query}", b"")
+
+
+async def make_mistakes(cluster: Cluster, recorder: Recorder) -> None:
+    usual = {"Authorization": f"Bearer {cluster.info['storefront_key']}", "Content-Type": "application/json"}
+    for number, mistake in enumerate(_mistakes(cluster.info["operator_key"])):
+        headers = usual | {"Idempotency-Key": f"mistake-{number}"} | mistake.headers
+        headers = {name: value for name, value in headers.items() if value is not None}
+        reply = await cluster.nodes[number % cluster.size].send(mistake.method, mistake.path, headers, mistake.body)
+        is_problem = reply.headers.get("content-type") == "application/problem+json"
+        held = is_problem and reply.status == mistake.status and mistake.named.encode() in reply.body
+        story = f"mistake {number} should get {mistake.status} naming {mistake.named}: {reply.status} {reply.body!r}"
+        recorder.add(Probe("D5", held, story))
+    reply = await cluster.nodes[0].send("GET", ORDERS, usual)
+    recorder.add(Probe("D5", reply.status == 200 and not reply.json()["orders"], f"mistakes left {reply.body!r}"))

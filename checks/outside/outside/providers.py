@@ -1,0 +1,44 @@
+"""The controls of the two simulators."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+from .wire import Server
+
+
+class Simulator:
+    def __init__(self, url: str) -> None:
+        self._server = Server(url)
+
+    async def put(self, control: str, value: Any) -> None:
+        await self._send("PUT", control, json.dumps(value).encode())
+
+    async def get(self, control: str) -> Any:
+        return json.loads(await self._send("GET", control))
+
+    async def save_ledger(self, path: Path) -> None:
+        path.write_bytes(await self._send("GET", "ledger"))
+
+    async def _send(self, method: str, control: str, body: bytes = b"") -> bytes:
+        reply = await self._server.send(method, f"/sim/{control}", body=body, timeout_s=60)
+        if reply.status // 100 != 2:
+            raise RuntimeError(f"{method} /sim/{control} answered {reply.status} {reply.body!r}")
+        return reply.body
+
+
+class Providers:
+    def __init__(self, payment_url: str, warehouse_url: str) -> None:
+        self.payment = Simulator(payment_url)
+        self.warehouse = Simulator(warehouse_url)
+
+    async def put(self, control: str, value: Any) -> None:
+        await self.payment.put(control, value)
+        await self.warehouse.put(control, value)
+
+    async def balanced(self) -> bool:
+        """True if as many holds, reservations and bookings stand as there are captures: no undo is still owed."""
+        paid, goods = [(await side.get("stats"))["executed"] for side in (self.payment, self.warehouse)]
+        done = paid | goods
+        pairs = ("authorize", "void"), ("reserve", "release"), ("book", "unbook")
+        return all(done.get(do, 0) - done.get(undo, 0) == done.get("capture", 0) for do, undo in pairs)

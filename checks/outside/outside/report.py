@@ -1,0 +1,60 @@
+"""Judges a trial's folder, and prints the results of all trials as Markdown tables."""
+
+from collections import Counter
+from pathlib import Path
+from typing import NamedTuple
+
+from .judge import judge
+from .judge.evidence import Evidence, group
+from .judge.service import stalls
+from .judge.verdicts import PROMISES, Verdicts
+from .record import Record
+
+
+class Outcome(NamedTuple):
+    scenario: str
+    verdicts: Verdicts
+    counts: dict[str, int]
+    stalls_s: list[tuple[str, float]]
+
+
+def outcome_of(folder: Path) -> Outcome:
+    evidence = Evidence(Record.load(folder))
+    verdicts = judge(evidence)
+    stories = (f"{promise}: {story}\n" for promise, stories in verdicts.stories.items() for story in stories)
+    (folder / "broken.txt").write_text("\n".join(stories))
+    audited = [order.audited for order in evidence.orders.values() if order.audited]
+    statuses = Counter(view.status for view in audited)
+    counts = {
+        "Requests": len(evidence.record.calls),
+        "Orders": len(audited),
+        "Rejected": statuses["rejected"],
+        "Cancelled": statuses["cancelled"],
+        "Replayed": sum(view.replays > 0 for view in audited),
+        "Provider calls": len(evidence.record.ledger),
+        "Of those, faulted": sum(entry.fault is not None for entry in evidence.record.ledger),
+        "Node faults": len(evidence.node_faults),
+    }
+    return Outcome(folder.name, verdicts, counts, [(fault.name, stall_s) for fault, stall_s in stalls(evidence)])
+
+
+def print_report(outcomes: list[Outcome]) -> None:
+    _table(["Scenario", *outcomes[0].counts], [[outcome.scenario, *outcome.counts.values()] for outcome in outcomes])
+    by_fault = group((stall for outcome in outcomes for stall in outcome.stalls_s), lambda stall: stall[0])
+    rows = [[name, ", ".join(f"{seconds:.1f}" for _, seconds in by_fault[name])] for name in sorted(by_fault)]
+    _table(["Node fault", "Longest stall of a shard's accepts, each time (s)"], rows)
+    _table(["", "Promise", "Evidence", "Verdict"], [_promise_row(promise, outcomes) for promise in PROMISES])
+
+
+def _promise_row(promise: str, outcomes: list[Outcome]) -> list[object]:
+    checked = sum(outcome.verdicts.checked[promise] for outcome in outcomes)
+    broken = [f"{count:,} in {each.scenario}" for each in outcomes if (count := each.verdicts.broken[promise])]
+    verdict = f"BROKEN: {', '.join(broken)}" if broken else "held" if checked else "NO EVIDENCE"
+    return [promise, PROMISES[promise], checked, verdict]
+
+
+def _table(head: list[str], rows: list[list[object]]) -> None:
+    cells = [[f"{cell:,}" if isinstance(cell, int) else str(cell) for cell in row] for row in (head, *rows)]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    cells.insert(1, ["-" * width for width in widths])
+    print("\n" + "\n".join("| " + " | ".join(map(str.ljust, row, widths)) + " |" for row in cells))

@@ -1,0 +1,114 @@
+"""The scripts of faults. The seed picks their order, their victims and their moments."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+
+from .mistakes import make_mistakes
+from .record import Fault, Probe
+from .shoppers import JINXED_TOKEN
+from .trial import Scenario, Trial
+
+PROVIDER_FAULTS = ("refuse", "hang", "reset", "lose_reply", "late", "saved_error", "garbage", "slow")
+
+
+async def _shuffled(trial: Trial, *faults: Callable[[], Awaitable[None]]) -> None:
+    for fault in trial.dice.sample(faults, len(faults)):
+        await fault()
+
+
+async def _be_unreliable(trial: Trial) -> None:
+    """Every fault, on a few calls each. A reset takes a whole connection's calls with it, so it is rarer."""
+    rules = [{"fault": fault, "share": 0.0005 if fault == "reset" else 0.005} for fault in PROVIDER_FAULTS]
+    await trial.providers.put("settings", {"key_lifetime_s": 1})
+    await trial.providers.put("faults", rules)
+
+
+async def _crashes(trial: Trial) -> None:
+    nodes = trial.nodes
+    await trial.providers.put("settings", {"key_lifetime_s": 1})
+    stops = nodes.kill, nodes.kill, nodes.terminate, nodes.kill_all, nodes.freeze, nodes.freeze_past_call_timeout
+    await _shuffled(trial, *stops, nodes.wipe, nodes.roll_back, nodes.flip_in_log)
+    await nodes.flip_in_rows()
+
+
+async def _partitions(trial: Trial) -> None:
+    nodes = trial.nodes
+    await trial.providers.put("settings", {"key_lifetime_s": 1})
+    cuts = nodes.isolate, nodes.isolate, nodes.mute, nodes.deafen, nodes.cut_one_link
+    await _shuffled(trial, *cuts, nodes.wipe_a_witness, nodes.roll_back_a_witness)
+
+
+async def _everything(trial: Trial) -> None:
+    nodes = trial.nodes
+    await _be_unreliable(trial)
+    stops = nodes.kill, nodes.terminate, nodes.kill_all, nodes.freeze_past_call_timeout, nodes.isolate
+    await _shuffled(trial, *stops, nodes.wipe, nodes.roll_back, nodes.flip_in_log)
+    await nodes.flip_in_rows()
+
+
+async def _providers(trial: Trial) -> None:
+    """Each fault in turn, on a third of all calls and on every call of one step, with nodes killed meanwhile."""
+
+    async def play_faults() -> None:
+        for fault in trial.dice.sample(PROVIDER_FAULTS, len(PROVIDER_FAULTS)):
+            step = trial.dice.choice(("authorize", "reserve", "book"))
+            rules = [{"fault": fault, "operation": step}, {"fault": fault, "share": 0.02 if fault == "reset" else 0.3}]
+            async with trial.period(f"{fault} on {step}"):
+                await trial.providers.put("faults", rules)
+                await asyncio.sleep(7)
+            await trial.providers.put("faults", [])
+            await asyncio.sleep(3)
+
+    async def kill_nodes() -> None:
+        for fault in (trial.nodes.kill, trial.nodes.freeze, trial.nodes.kill_all):
+            await asyncio.sleep(trial.dice.uniform(8, 16))
+            await fault()
+
+    await trial.providers.put("settings", {"key_lifetime_s": 1})
+    await asyncio.gather(play_faults(), kill_nodes())
+
+
+async def _outage(trial: Trial) -> None:
+    """Payment is down until the backlog is full and half of it is stuck. It returns weak, and all is replayed."""
+    payment = trial.providers.payment
+    await payment.put("settings", {"capacity": 1200, "collapse": {"over_ratio": 1.5, "for_s": 3, "down_s": 20}})
+    await payment.put("faults", [{"fault": "refuse"}])
+    async with trial.period("payment down"):
+        await asyncio.sleep(35)
+    await payment.put("faults", [])
+    await asyncio.sleep(10)
+    await trial.client.replay_all()
+    await asyncio.sleep(10)
+    async with trial.period("recovered"):
+        await asyncio.sleep(5)
+    collapses = (await payment.get("stats"))["collapses"]
+    trial.recorder.add(Probe("P21", not collapses, f"payment collapsed {collapses} times"))
+
+
+async def _poison(trial: Trial) -> None:
+    """One customer's orders throw and one kind of card hangs. Then `down` and `up` bring the fix, under load."""
+    await trial.providers.payment.put("faults", [{"fault": "hang", "match": JINXED_TOKEN}])
+    async with trial.period("poison"):
+        await asyncio.sleep(30)
+    await make_mistakes(trial.cluster, trial.recorder)
+    await asyncio.sleep(5)
+    start = time.time()
+    await trial.cluster.down()
+    await trial.cluster.up()
+    await asyncio.sleep(3)
+    trial.recorder.add(Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False))
+
+
+# The lanes run side by side, and each lane's scenarios in turn.
+LANES = (
+    (Scenario("crashes", _crashes), Scenario("providers", _providers, budget_s=5)),
+    (
+        Scenario("outage", _outage, meddling=False, backlog_limit=6000, budget_s=25, skew=0.5, linger_s=35),
+        Scenario("five-nodes", _everything, nodes=5, proxied=True, budget_s=8, backlog_limit=5000),
+    ),
+    (
+        Scenario("partitions", _partitions, proxied=True),
+        Scenario("poison", _poison, budget_s=12, key_window_s=30, poison_customer="c3", linger_s=8),
+    ),
+)

@@ -1,0 +1,127 @@
+"""Open-loop load from impatient shoppers, who send twice, change their minds and keep looking."""
+
+import asyncio
+import itertools
+import random
+import time
+from collections import deque
+
+from .client import Client
+from .record import FINAL, Intent, Recorder, View
+
+SCARCE_STOCK = {"SCARCE-0": 0, "SCARCE-1": 50, "SCARCE-2": 400, "SCARCE-3": 1500}
+JINXED_TOKEN = "tok_jinxed"
+NAMES = ("Ada Lovelace", "Zoë O'Neill", "山田 太郎", 'Bob "Bobby" \\ Tables', "Ærø 🫖")
+UNDECIDED = (None, "unavailable", "overloaded")
+
+
+class Shoppers:
+    def __init__(self, client: Client, recorder: Recorder, seed: str, skew: float, linger_s: float) -> None:
+        self.customers: set[str] = set()
+        self.recent: deque[View] = deque(maxlen=1000)
+        self._client = client
+        self._recorder = recorder
+        self._seed = seed
+        self._linger_s = linger_s
+        self._popularity = list(itertools.accumulate(rank**-skew for rank in range(1, 20_001)))
+        self._closed = asyncio.Event()
+
+    async def arrive(self, rate: int) -> None:
+        """Runs until close(), and then until every shopper has left."""
+        began = time.monotonic()
+        async with asyncio.TaskGroup() as tasks:
+            for number in itertools.count():
+                if (early_s := began + number / rate - time.monotonic()) > 0:
+                    await asyncio.sleep(early_s)
+                if self._closed.is_set():
+                    return
+                tasks.create_task(self._shop(number, tasks))
+
+    def close(self) -> None:
+        self._closed.set()
+
+    async def _shop(self, number: int, tasks: asyncio.TaskGroup) -> None:
+        dice = random.Random(f"{self._seed}/{number}")
+        customer = f"c{dice.choices(range(len(self._popularity)), cum_weights=self._popularity)[0]}"
+        # Many customers share each "basket" key, and none may be given another's order.
+        key = f"key-{dice.getrandbits(64):x}" if customer in self.customers else f"basket-{number % 7}"
+        self.customers.add(customer)
+        intent = self._intent(dice, 2 * number, customer, key)
+        if dice.random() < 0.08:
+            tasks.create_task(self._place(intent, respelled=True))
+        if dice.random() < 0.05:
+            changed = self._intent(dice, 2 * number + 1, customer, key)
+            tasks.create_task(self._place(changed, delay_s=dice.choice((0, dice.uniform(0, self._linger_s)))))
+        if dice.random() < 0.08:
+            tasks.create_task(self._place(intent, delay_s=dice.uniform(0, self._linger_s)))
+        if dice.random() < 0.05:
+            tasks.create_task(self._client.walk(customer, limit=3, pages=1))
+        if view := await self._place(intent, tries=1 if dice.random() < 0.1 else 6):
+            self.recent.append(view)
+            await self._look(dice, view)
+
+    async def _place(self, intent: Intent, respelled: bool = False, delay_s: float = 0, tries: int = 6) -> View | None:
+        if delay_s:
+            await self._pause(delay_s)
+        for attempt in range(tries):
+            call = await self._client.place(intent, respelled)
+            if call.views:
+                return call.views[0]
+            if call.code not in UNDECIDED:
+                break
+            await self._pause(0.05 * 2**attempt)
+        return None
+
+    async def _look(self, dice: random.Random, view: View) -> None:
+        habit = dice.random()
+        if habit < 0.15:
+            await self._client.walk(view.customer, limit=3, pages=1)
+        elif habit < 0.17:
+            await self._client.walk(view.customer, limit=dice.choice((1, 2, 7)), pages=6)
+        elif habit < 0.18:
+            await self._client.read(f"{view.customer}0", view.id, kind="foreign")
+        elif habit < 0.30:
+            await self._follow(view)
+        else:
+            await self._client.read(view.customer, view.id)
+        if dice.random() < 0.4:
+            await self._pause(dice.uniform(0, self._linger_s))
+            if not self._closed.is_set():
+                await self._client.read(view.customer, view.id)
+
+    async def _follow(self, view: View) -> None:
+        """Each change is read again at once through another node, which is when a stale answer would show."""
+        for _ in range(8):
+            if view.status in FINAL or self._closed.is_set():
+                return
+            if views := (await self._client.wait(view, wait_s=2)).views:
+                view = views[0]
+                await self._client.read(view.customer, view.id)
+
+    async def _pause(self, seconds: float) -> None:
+        until = time.monotonic() + seconds
+        while (left_s := until - time.monotonic()) > 0 and not self._closed.is_set():
+            await asyncio.sleep(min(left_s, 2))
+
+    def _intent(self, dice: random.Random, number: int, customer: str, key: str) -> Intent:
+        skus = [f"SKU-{sku}" for sku in dice.sample(range(500), dice.choice((1, 1, 2, 2, 3, 8)))]
+        if dice.random() < 0.15:
+            skus.append(dice.choice(list(SCARCE_STOCK)))
+        token = dice.choices(("tok_ok", "tok_decline", JINXED_TOKEN), (90, 8, 2))[0]
+        body = {
+            "lines": [
+                {"sku": sku, "quantity": dice.randint(1, 3), "unit_price": dice.randint(1, 9999)} for sku in skus
+            ],
+            "currency": dice.choice(("USD", "EUR", "JPY")),
+            "payment_token": f"{token}_{number}",
+            "ship_to": {
+                "name": dice.choice(NAMES),
+                "line1": f"{number} High Street",
+                "city": "Springfield",
+                "postal_code": "00000" if dice.random() < 0.04 else "12345",
+                "country": "US",
+            },
+        }
+        intent = Intent(number, customer, key, body)
+        self._recorder.add(intent)
+        return intent

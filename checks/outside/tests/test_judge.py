@@ -1,0 +1,127 @@
+"""The judge passes an honest record, and names the right promise for each way of doctoring it."""
+
+import unittest
+
+from outside.judge import judge
+from outside.judge.evidence import Evidence
+from outside.record import Call, Entry, Fault, Record, Stock
+
+from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
+
+WAITING = {"version": 3, "hold": "none", "reason": "payment_unavailable"}
+SECOND_ID = view("good")._replace(id="twin")
+
+ADDED: list[tuple[str, str, list[Call | Entry | Fault]]] = [
+    ("P2", "404 for an order", [call("read", 5, order="good", status=404, code="not_found")]),
+    ("P2", "the audit lacks", [entry("ghost", "authorize", 5)]),
+    ("P3", "authorize twice", [entry("good", "authorize", 5)]),
+    ("P3", "authorize twice", [entry("bad", "authorize", 5), entry("bad", "void", 6, undone=[50])]),
+    ("P3", "capture twice", [entry("good", "capture", 5)]),
+    ("P3", "undone twice", [entry("bad", "void", 5, undone=[30])]),
+    ("P4", "reserve twice", [entry("slow", "reserve", 50)]),
+    ("P5", "book twice", [entry("good", "book", 5)]),
+    ("P6", "went back", [read(5, "good")]),
+    ("P6", "went back", [read(5, "good", **REJECTED | {"version": 10})]),
+    ("P6", "went back", [read(19, "slow", attempt=3, **WAITING)]),
+    ("P6", "went back", [read(33, "slow", **STUCK | {"status": "pending"})]),
+    ("P6", "went back", [call("list", 5, view("bad", **REJECTED), view("good"), walk=1)]),
+    ("P7", "a listing lacks", [call("list", 1.7, view("good"), walk=1, more=True)]),
+    ("P7", "a listing lacks", [call("list", 1.7, walk=1)]),
+    ("P7", "repeated or unsorted", [call("list", 1.7, view("bad"), walk=1, more=True)] * 2),
+    ("P7", "shown another order", [call("foreign", 1.7, view("good"), order="good", customer="eve")]),
+    ("P8", "refused under", [call("place", 10.5, intent=3, status=503, code="backlog_full")]),
+    ("P8", "still refused", [Fault("recovered", 11.5, 13, False)]),
+    ("P9", "refused although", [call("place", 13, intent=2, status=503, code="backlog_full")]),
+    ("P9", "no answer", [call("place", 13, intent=3, status=0)]),
+    ("P9", "accepted past", [call("place", 13, view("slow", id="extra", intent=3), intent=3)]),
+    ("P10", "no reason", [read(17, "slow", attempt=1, **WAITING)]),
+    ("P11", "stuck early", [read(20, "slow", **STUCK)]),
+    ("P11", "not stuck", [read(39, "slow", attempt=5, **WAITING)]),
+    ("P12", "denies", [entry("slow", "authorize", 12), entry("slow", "void", 41.5, undone=[120])]),
+    ("P13", "an acknowledged cancel", [call("cancel", 33, view("slow", **STUCK), order="slow")]),
+    ("P13", "an acknowledged replay", [call("replay", 33, view("slow", **STUCK), order="slow")]),
+    ("P13", "nobody asked", [read(40.5, "slow", version=5, status="replaying", replays=1)]),
+    ("P15", "claims", [read(1.9, "good", version=2, hold="held")]),
+    ("P15", "claims", [read(5, "good", tracking_number="made up", **CONFIRMED)]),
+    ("P15", "claims", [read(5, "bad", **REJECTED | {"reason": "payment_declined"})]),
+    ("P15", "denies", [read(3.25, "bad", **REJECTED)]),
+    ("P15", "denies", [read(2.5, "good", **CONFIRMED | {"charge": "uncharged"})]),
+    ("P16", "partly done", [entry("good", "release", 5, undone=[21])]),
+    ("P17", "two orders", [call("place", 1.1, SECOND_ID, intent=0, replayed=True)]),
+    ("P17", "two answers", [call("place", 1.1, view("good"), intent=0)]),
+    ("P17", "given the order", [call("place", 1.1, view("good"), intent=3, replayed=True)]),
+    ("P17", "key_reused", [call("place", 1.1, intent=0, status=422, code="key_reused")]),
+    ("P18", "never sent", [call("list", 13, view("slow", id="refused", intent=3), walk=1)]),
+    ("P19", "shown with other", [read(1.1, "good", total=6)]),
+    ("P19", "a call differs", [entry("good", "capture", 5, contents={"amount": 6})]),
+    ("P19", "book without", [entry("bad", "book", 5)]),
+    ("P21", "many calls", [entry("slow", "authorize", 20, executed=False, result="refused")] * 2),
+    ("P22", "a healthy order", [Fault("poison", 10, 12, False)]),
+    ("P23", "a shard stalled", [Fault("SIGKILL", 2, 9, True)]),
+    ("P23", "many calls", [entry("good", "lookup", 2, executed=False)] * 21),
+    ("D2", "two states", [read(1.1, "good", hold="none")]),
+    ("D3", "ended early", [call("wait", 11.1, view("slow"), order="slow", after_version=1, wait_s=2)]),
+    ("D3", "went on", [call("wait", 17, view("slow"), order="slow", after_version=1, wait_s=9, end=26)]),
+    ("D4", "a key was sent", [entry("good", "authorize", 5, key="key-20", executed=False)]),
+    ("D5", "an answer", [call("read", 5, order="good", status=500, code="internal_error")]),
+]
+
+
+class JudgeTest(unittest.TestCase):
+    def assert_caught(self, record: Record, promise: str, words: str) -> None:
+        stories = judge(Evidence(record)).stories
+        self.assertTrue(any(story.startswith(words) for story in stories[promise]), dict(stories))
+
+    def test_an_honest_record_passes(self) -> None:
+        self.assertEqual({}, judge(Evidence(honest_record())).stories)
+
+    def test_an_older_answer_to_an_overlapping_read_passes(self) -> None:
+        record = honest_record()
+        record.calls.append(read(1.9, "good")._replace(end=5))
+        self.assertEqual({}, judge(Evidence(record)).stories)
+
+    def test_added_lines_are_caught(self) -> None:
+        for number, (promise, words, lines) in enumerate(ADDED):
+            with self.subTest(number=number, promise=promise):
+                record = honest_record()
+                for line in lines:
+                    {Call: record.calls, Entry: record.ledger, Fault: record.faults}[type(line)].append(line)
+                self.assert_caught(record, promise, words)
+
+    def test_a_lost_order_is_caught(self) -> None:
+        record = honest_record()
+        record.calls[-1].views.pop()
+        self.assert_caught(record, "P1", "accepted around a node fault")
+        self.assert_caught(record, "P2", "the audit lacks")
+
+    def test_an_order_left_stuck_is_caught(self) -> None:
+        record = honest_record()
+        record.calls[-1].views[0] = view("slow", replays=1, **STUCK | {"version": 6})
+        self.assert_caught(record, "P13", "stuck at the end")
+        self.assert_caught(record, "P14", "not final")
+
+    def test_a_list_that_is_oldest_first_is_caught(self) -> None:
+        record = honest_record()
+        record.calls[-1].views.reverse()
+        self.assert_caught(record, "P7", "listed below an older order")
+
+    def test_a_hold_that_is_never_voided_is_caught(self) -> None:
+        record = honest_record()
+        record.ledger = [line for line in record.ledger if line.operation != "void"]
+        self.assert_caught(record, "P15", "denies")
+        self.assert_caught(record, "P16", "partly done")
+
+    def test_a_changed_body_that_makes_a_second_order_is_caught(self) -> None:
+        record = honest_record()
+        record.intents[1] = intent(1)._replace(key=intent(0).key)
+        self.assert_caught(record, "P17", "two orders")
+
+    def test_leaked_stock_is_caught(self) -> None:
+        record = honest_record()
+        record.stock = [Stock("TEAPOT", 10, 7)]
+        self.assert_caught(record, "P20", "sold and free")
+
+    def test_a_false_sold_out_is_caught(self) -> None:
+        record = honest_record()
+        record.calls[-1].views[1] = view("bad", **REJECTED | {"reason": "out_of_stock"})
+        self.assert_caught(record, "P20", "sold out although")
