@@ -12,6 +12,8 @@ from .cluster import Cluster
 from .record import Call, Intent, Recorder, View
 from .wire import Reply
 
+MOST_OPEN = 300
+
 
 class Client:
     """Sends each request to a node drawn at random, whether or not that node is up."""
@@ -47,7 +49,7 @@ class Client:
         """Lists up to that many pages, each through any node. A try that fails counts as a page."""
         walk, cursor = next(self._walks), ""
         for _ in range(pages):
-            node, start = self._any_node(), time.time()
+            node, start = await self._any_node(), time.time()
             path = f"/v1/customers/{customer}/orders?limit={limit}&cursor={quote(cursor)}"
             reply = await self._nodes[node].send("GET", path, self._storefront)
             end = time.time()
@@ -61,19 +63,19 @@ class Client:
                 await asyncio.sleep(0.1)
 
     async def replay_all(self) -> None:
-        node, start = self._any_node(), time.time()
+        node, start = await self._any_node(), time.time()
         reply = await self._nodes[node].send("POST", "/v1/replays", self._operator, b"{}")
         self._recorder.add(Call("replay_all", node, start, time.time(), reply.status, _code(reply), "", []))
 
     async def ask(self, path: str) -> Any:
         """An operator's question, which is not recorded. None unless it is answered."""
-        reply = await self._nodes[self._any_node()].send("GET", path, self._operator)
+        reply = await self._nodes[await self._any_node()].send("GET", path, self._operator)
         return reply.json() if reply.status == 200 else None
 
     async def _call(
         self, kind: str, method: str, customer: str, path: str, headers: dict[str, str], body: bytes = b"", **facts: Any
     ) -> Call:
-        node, start = self._any_node(), time.time()
+        node, start = await self._any_node(), time.time()
         path = f"/v1/customers/{customer}/orders{path}"
         reply = await self._nodes[node].send(method, path, headers, body, 3 + facts.get("wait_s", 0))
         end = time.time()
@@ -83,8 +85,11 @@ class Client:
         self._recorder.add(call)
         return call
 
-    def _any_node(self) -> int:
-        return self._dice.randrange(len(self._nodes))
+    async def _any_node(self) -> int:
+        """Passes over a node that is sitting on many requests, or connecting to it would take all the client's time."""
+        while not (nodes := [node for node, server in enumerate(self._nodes) if server.open_requests < MOST_OPEN]):
+            await asyncio.sleep(0.5)
+        return self._dice.choice(nodes)
 
 
 def _code(reply: Reply) -> str | None:

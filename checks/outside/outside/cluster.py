@@ -39,7 +39,7 @@ class Cluster:
         for supervisor in self._supervisors.values():
             supervisor.cancel()
         for node in self._pidfds:
-            self.signal(node, signal.SIGCONT)
+            self.send_signal(node, signal.SIGCONT)
         await self._larkspur("down")
         if self._proxy:
             self._proxy.kill()
@@ -88,7 +88,7 @@ class Cluster:
 
         self._supervisors[node] = asyncio.create_task(keep_running())
 
-    def signal(self, node: int, number: int) -> None:
+    def send_signal(self, node: int, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self._pidfds[node], number)
 
@@ -100,7 +100,7 @@ class Cluster:
     async def stop(self, nodes: Iterable[int], number: int = signal.SIGKILL) -> None:
         nodes = list(nodes)
         for node in nodes:
-            self.signal(node, number)
+            self.send_signal(node, number)
         while any(map(self.running, nodes)):
             await asyncio.sleep(0.02)
 

@@ -40,9 +40,9 @@ class NodeFaults:
 
     async def freeze(self, seconds: float = DOWN_S) -> None:
         async with self._fault(f"SIGSTOP for {seconds} s") as node:
-            self._cluster.signal(node, signal.SIGSTOP)
+            self._cluster.send_signal(node, signal.SIGSTOP)
             await asyncio.sleep(seconds)
-            self._cluster.signal(node, signal.SIGCONT)
+            self._cluster.send_signal(node, signal.SIGCONT)
 
     async def freeze_past_call_timeout(self) -> None:
         await self.freeze(12)
@@ -136,11 +136,11 @@ class NodeFaults:
 
     async def _copy(self, node: int) -> Path:
         copy = self._cluster.folder / "old-copy"
-        self._cluster.signal(node, signal.SIGSTOP)
+        self._cluster.send_signal(node, signal.SIGSTOP)
         await asyncio.sleep(0.05)
         command = ["cp", "-a", "--sparse=always", self._cluster.data_dir(node), copy]
         await asyncio.to_thread(subprocess.run, command, check=True)
-        self._cluster.signal(node, signal.SIGCONT)
+        self._cluster.send_signal(node, signal.SIGCONT)
         return copy
 
     async def _restart_from(self, node: int, copy: Path | None) -> None:

@@ -10,6 +10,7 @@ from .client import Client
 from .record import FINAL, Intent, Recorder, View
 
 SCARCE_STOCK = {"SCARCE-0": 0, "SCARCE-1": 50, "SCARCE-2": 400, "SCARCE-3": 1500}
+RAMP_S = 10  # the nodes start cold
 JINXED_TOKEN = "tok_jinxed"
 NAMES = ("Ada Lovelace", "Zoë O'Neill", "山田 太郎", 'Bob "Bobby" \\ Tables', "Ærø 🫖")
 UNDECIDED = (None, "unavailable", "overloaded")
@@ -19,6 +20,7 @@ class Shoppers:
     def __init__(self, client: Client, recorder: Recorder, seed: str, skew: float, linger_s: float) -> None:
         self.customers: set[str] = set()
         self.recent: deque[View] = deque(maxlen=1000)
+        self.most_late_s = 0.0
         self._client = client
         self._recorder = recorder
         self._seed = seed
@@ -28,11 +30,16 @@ class Shoppers:
 
     async def arrive(self, rate: int) -> None:
         """Runs until close(), and then until every shopper has left."""
-        began = time.monotonic()
+        began = due = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             for number in itertools.count():
-                if (early_s := began + number / rate - time.monotonic()) > 0:
+                due += 1 / (rate * min(1, 0.05 + (due - began) / RAMP_S))
+                if (early_s := due - time.monotonic()) > 0:
                     await asyncio.sleep(early_s)
+                late_s = time.monotonic() - due
+                self.most_late_s = max(self.most_late_s, late_s)
+                if late_s > 1:
+                    due += late_s  # a starved client offers less, rather than falling ever further behind
                 if self._closed.is_set():
                     return
                 tasks.create_task(self._shop(number, tasks))

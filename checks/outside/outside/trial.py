@@ -14,7 +14,7 @@ from .meddler import meddle
 from .node_faults import NodeFaults
 from .providers import Providers
 from .record import Fault, Probe, Recorder, Setup, Stock
-from .shoppers import SCARCE_STOCK, Shoppers
+from .shoppers import RAMP_S, SCARCE_STOCK, Shoppers
 
 RATE = 300
 SETTLING_S = 90
@@ -68,7 +68,7 @@ class Trial:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._shoppers.arrive(RATE))
             meddler = tasks.create_task(self._meddle())
-            await asyncio.sleep(5)
+            await asyncio.sleep(RAMP_S + 3)
             try:
                 await self._scenario.script(self)
             except RuntimeError as error:
@@ -76,6 +76,8 @@ class Trial:
             await self.providers.put("faults", [])
             meddler.cancel()
             self._shoppers.close()
+        late_s = self._shoppers.most_late_s
+        self.recorder.add(Probe("C1", late_s < 1, f"the client ran {late_s:.1f} s late, so give it more CPU"))
         await self._settle()
         await self._collect(folder)
 

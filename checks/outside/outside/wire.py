@@ -25,6 +25,7 @@ class Server:
     def __init__(self, url: str) -> None:
         self._address = urlsplit(url)
         self._idle: list[Connection] = []
+        self.open_requests = 0
 
     async def send(
         self, method: str, path: str, headers: Mapping[str, str] = {}, body: bytes = b"", timeout_s: float = 3
@@ -33,6 +34,7 @@ class Server:
         fields = {"Host": self._address.netloc, "Content-Length": str(len(body)), **headers}
         head = f"{method} {path} HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in fields.items())
         writer = None
+        self.open_requests += 1
         try:
             async with asyncio.timeout(timeout_s):
                 reader, writer = await self._connection()
@@ -45,6 +47,7 @@ class Server:
         except (OSError, asyncio.IncompleteReadError):
             return SILENCE
         finally:
+            self.open_requests -= 1
             if writer:
                 writer.transport.abort()
 

@@ -34,6 +34,7 @@ PROMISES = {
     "D4": "A key that may have executed is never sent again",
     "D5": "Every answer is a documented one, and mistakes are named",
     "D6": "No token or API key reaches a node's log",
+    "C1": "The check's own client kept up, so its times can be trusted",
 }
 STORIES_KEPT = 5
 
