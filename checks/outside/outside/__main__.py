@@ -26,7 +26,7 @@ def parse_options() -> argparse.Namespace:
     names = [scenario.name for lane in LANES for scenario in lane]
     parser = argparse.ArgumentParser(prog="checks/outside/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="picks the orders and the faults (default 1)")
-    parser.add_argument("--port", type=int, default=29000, help="the first of 600 free ports (default 29000)")
+    parser.add_argument("--port", type=int, default=29000, help="the first of 400 free ports (default 29000)")
     parser.add_argument("--dir", type=Path, help="a new folder for the evidence (default: a temporary one)")
     parser.add_argument("--only", nargs="+", choices=names, default=names, help="run only these scenarios")
     parser.add_argument("--judge", action="store_true", help="start nothing, and judge the evidence in --dir again")

@@ -53,7 +53,7 @@ class Cluster:
     async def route_through_proxy(self) -> None:
         """Restarts the nodes, each with --peers that lead to the others through the proxy."""
         command = [sys.executable, "-P", proxy.__file__, str(self._port), str(self.size)]
-        self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0)
+        self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
         await self.stop(range(self.size), signal.SIGTERM)
         for node, entry in enumerate(self.info["nodes"]):
             ports = [proxy.proxy_port(self._port, node, other) for other in range(self.size)]
@@ -74,7 +74,9 @@ class Cluster:
 
     def start(self, node: int) -> None:
         with self.log(node).open("ab") as log:
-            process = subprocess.Popen(self.info["nodes"][node]["command"], stdout=log, stderr=log)
+            # In a session of its own, as `up` starts it, the node gets its own share of the CPU.
+            command = self.info["nodes"][node]["command"]
+            process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
         self._pidfds[node] = os.pidfd_open(process.pid)
 
     def supervise(self, node: int) -> None:

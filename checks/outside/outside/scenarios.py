@@ -102,13 +102,14 @@ async def _poison(trial: Trial) -> None:
 
 # The lanes run side by side, and each lane's scenarios in turn.
 LANES = (
-    (Scenario("crashes", _crashes), Scenario("providers", _providers, budget_s=5)),
     (
+        Scenario("crashes", _crashes),
+        Scenario("providers", _providers, budget_s=5),
         Scenario("outage", _outage, meddling=False, backlog_limit=6000, budget_s=25, skew=0.5, linger_s=35),
-        Scenario("five-nodes", _everything, nodes=5, proxied=True, budget_s=8, backlog_limit=5000),
     ),
     (
         Scenario("partitions", _partitions, proxied=True),
         Scenario("poison", _poison, budget_s=12, key_window_s=30, poison_customer="c3", linger_s=8),
+        Scenario("five-nodes", _everything, nodes=5, proxied=True, budget_s=8, backlog_limit=5000),
     ),
 )
