@@ -53,9 +53,11 @@ async def _providers(trial: Trial) -> None:
     async def play_faults() -> None:
         for fault in trial.dice.sample(PROVIDER_FAULTS, len(PROVIDER_FAULTS)):
             step = trial.dice.choice(("authorize", "reserve", "book"))
-            rules = [{"fault": fault, "operation": step}, {"fault": fault, "share": 0.02 if fault == "reset" else 0.3}]
+            owner = trial.providers.payment if step == "authorize" else trial.providers.warehouse
+            some = {"fault": fault, "share": 0.02 if fault == "reset" else 0.3}
             async with trial.period(f"{fault} on {step}"):
-                await trial.providers.put("faults", rules)
+                await trial.providers.put("faults", [some])
+                await owner.put("faults", [{"fault": fault, "operation": step}, some])
                 await asyncio.sleep(7)
             await trial.providers.put("faults", [])
             await asyncio.sleep(3)
