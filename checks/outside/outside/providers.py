@@ -1,6 +1,8 @@
 """The controls of the two simulators."""
 
+import asyncio
 import json
+import time
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +18,16 @@ class Simulator:
 
     async def get(self, control: str) -> Any:
         return json.loads(await self._send("GET", control))
+
+    async def served_per_second(self, over_s: float) -> float:
+        async def served() -> tuple[int, float]:
+            stats = await self.get("stats")
+            return stats["calls"] - stats["results"].get("throttled", 0), time.monotonic()
+
+        before, start = await served()
+        await asyncio.sleep(over_s)
+        after, end = await served()
+        return (after - before) / (end - start)
 
     async def save_ledger(self, path: Path) -> None:
         path.write_bytes(await self._send("GET", "ledger"))

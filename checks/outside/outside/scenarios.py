@@ -7,8 +7,9 @@ from collections.abc import Awaitable, Callable
 from .mistakes import make_mistakes
 from .record import Fault, Probe
 from .shoppers import JINXED_TOKEN
-from .trial import Scenario, Trial
+from .trial import RATE, Scenario, Trial
 
+CAPACITY = 1200
 PROVIDER_FAULTS = ("refuse", "hang", "reset", "lose_reply", "late", "saved_error", "garbage", "slow")
 
 
@@ -74,14 +75,19 @@ async def _providers(trial: Trial) -> None:
 async def _outage(trial: Trial) -> None:
     """Payment is down until the backlog is full and half of it is stuck. It returns weak, and all is replayed."""
     payment = trial.providers.payment
-    await payment.put("settings", {"capacity": 1200, "collapse": {"over_ratio": 1.5, "for_s": 3, "down_s": 20}})
+    await payment.put("settings", {"capacity": CAPACITY, "collapse": {"over_ratio": 1.5, "for_s": 3, "down_s": 20}})
     await payment.put("faults", [{"fault": "refuse"}])
     async with trial.period("payment down"):
         await asyncio.sleep(35)
     await payment.put("faults", [])
     await asyncio.sleep(10)
     await trial.client.replay_all()
-    await asyncio.sleep(10)
+    await asyncio.sleep(1)
+    served = await payment.served_per_second(over_s=4)
+    # New orders take two calls each, and the drain may leave a tenth of the rest idle.
+    busy = CAPACITY - served < 0.1 * (CAPACITY - 2 * RATE)
+    trial.recorder.add(Probe("P21", busy, f"the drain used {served:.0f} of {CAPACITY} calls a second"))
+    await asyncio.sleep(5)
     async with trial.period("recovered"):
         await asyncio.sleep(5)
     collapses = (await payment.get("stats"))["collapses"]
