@@ -1,48 +1,70 @@
 package larkspur.replication;
 
 import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Fills a leader's appends from the log on disk. MicroRaft decides when to send, but it keeps only a few entries and would
- * offer a snapshot for any older one, and it bounds a batch by count alone.
+ * Fills a leader's appends from the log on disk, and decides which are worth sending. MicroRaft keeps only a few entries and
+ * would offer a snapshot for any older one, bounds a batch by count alone, and waits for each reply before it sends more. Here
+ * an entry leaves in the tick that seals it. A follower that misses one rejects the next, or the next heartbeat.
  */
 final class Appender {
     static final int MOST_ENTRIES = 256;
-
     private static final int ENOUGH_BYTES = 512 << 10;
+    /** A follower that owes a reply for this many entries gets no more, so a dead node costs no reads. */
+    private static final int MOST_UNANSWERED = 8;
+
+    /** What a follower has been sent in this term. */
+    private static final class Sent {
+        long index;
+        long query;
+    }
 
     private final GroupLog log;
-    /** Followers that owe a reply. They get no more entries until they give one, so a dead node costs no reads. */
-    private final Set<Integer> silent = new HashSet<>();
+    private final Map<Integer, Sent> sent = new HashMap<>();
+    private int term;
 
     Appender(GroupLog log) {
         this.log = log;
     }
 
-    void heardFrom(int follower) {
-        silent.remove(follower);
+    /** What was sent to the follower has not all arrived. */
+    void rewind(int follower) {
+        sent.remove(follower);
     }
 
-    Raft.Append.Builder append(int follower, long nextIndex, Raft.Echo echo) {
-        long previous = Math.max(nextIndex - 1, log.base().index());
+    /** Null if it would only bring news of a commit, which can wait for the next entry or heartbeat. */
+    Raft.Append.@Nullable Builder append(int follower, long nextIndex, Raft.Echo echo, boolean heartbeat) {
+        if (term != log.term()) {
+            term = log.term();
+            sent.clear();
+        }
+        // A follower that is fetching a snapshot is probed again soon, as the log may go on from it only for a moment.
+        boolean probe = !sent.containsKey(follower);
+        Sent to = sent.computeIfAbsent(follower, _ -> new Sent());
+        to.index = Math.max(to.index, nextIndex - 1);
+        long previous = Math.max(to.index, log.base().index());
+        boolean hasEntries =
+                previous == to.index && previous < log.lastIndex() && previous - nextIndex < MOST_UNANSWERED - 1;
+        if (!hasEntries && !probe && !heartbeat && echo.getQuery() <= to.query) {
+            return null;
+        }
+        to.query = echo.getQuery();
         Raft.Append.Builder append = Raft.Append.newBuilder()
                 .setEcho(echo)
                 .setPrevious(Positions.write(log.positionOf(previous)))
                 .setOldest(previous == log.base().index());
-        if (previous == nextIndex - 1 && previous < log.lastIndex() && silent.add(follower)) {
-            long last = Math.min(log.lastIndex(), previous + MOST_ENTRIES);
-            long bytes = 0;
-            for (long index = nextIndex; index <= last && bytes < ENOUGH_BYTES; index++) {
-                ByteString effects = log.read(index);
-                bytes += effects.size();
-                append.addEntries(Raft.Entry.newBuilder()
-                        .setTerm(log.positionOf(index).term())
-                        .setEffects(effects));
-            }
+        long last = hasEntries ? Math.min(log.lastIndex(), previous + MOST_ENTRIES) : to.index;
+        for (long bytes = 0; to.index < last && bytes < ENOUGH_BYTES; to.index++) {
+            ByteString effects = log.read(to.index + 1);
+            bytes += effects.size();
+            append.addEntries(Raft.Entry.newBuilder()
+                    .setTerm(log.positionOf(to.index + 1).term())
+                    .setEffects(effects));
         }
         return append;
     }

@@ -160,9 +160,9 @@ final class Consensus {
         executor.drain();
     }
 
-    /** MicroRaft would leave an entry that was sealed during a read's round trip until the next heartbeat. */
+    /** Any reply may have made room for more. */
     private void sendWhatIsMissing(int node) {
-        appender.heardFrom(node);
+
         if (follower(node).nextIndex() <= log.lastIndex()) {
             raft.sendAppendEntriesRequest(new Member(node));
         }
@@ -173,6 +173,7 @@ final class Consensus {
         FollowerState follower = follower(node);
         follower.matchIndex(Math.min(follower.matchIndex(), rejected.getCommitIndex()));
         follower.nextIndex(rejected.getCommitIndex() + 1);
+        appender.rewind(node);
         // A follower that lacks even the oldest entry is fetching a snapshot, and needs only heartbeats.
         if (rejected.getPreviousIndex() > log.base().index()) {
             sendWhatIsMissing(node);
@@ -189,7 +190,6 @@ final class Consensus {
     /** Sends to a follower now, whatever is thought to be on its way. */
     void greet(int node) {
         if (leads()) {
-            follower(node).resetRequestBackoff();
             raft.sendAppendEntriesRequest(new Member(node));
             run(true);
         }
@@ -251,10 +251,15 @@ final class Consensus {
         outgoing.clear();
     }
 
-    /** An append without a flow number only brings news of a commit, which can wait for the next entry or heartbeat. */
     private void sendAppend(int to, long query, long flow, boolean heartbeat) {
-        if (leads() && (flow != 0 || heartbeat)) {
-            Raft.Append.Builder append = appender.append(to, follower(to).nextIndex(), RaftMessages.echo(query, flow));
+        if (!leads()) {
+            return;
+        }
+        // The appender does the flow control, so MicroRaft need not wait for a reply.
+        follower(to).resetRequestBackoff();
+        Raft.Append.Builder append =
+                appender.append(to, follower(to).nextIndex(), RaftMessages.echo(query, flow), heartbeat);
+        if (append != null) {
             send.accept(to, Raft.newBuilder().setTerm(term()).setAppend(append.setCommitIndex(commitIndex())));
         }
     }
