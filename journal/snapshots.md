@@ -13,6 +13,11 @@ find that it needs another, as SOFAJRaft did in [our trial](microraft.md).
   takes under 2 s is installed. This converges while the source makes files more slowly than it sends them. After six rounds
   the replica installs what it has.
 
+Rounds alone left a race, which a change to how entries are sent exposed. A snapshot is as old as the last checkpoint, so even a
+short round could arrive after the log had moved past it, and the replica then fetched everything again. In the simulated test
+the first transfer (19 s) had always missed, and the second (25 s) had passed by luck. The log now keeps twice as much while a
+snapshot is being sent.
+
 The source reads its files through before the first round, so that it does not spread damage.
 
 ## Measured

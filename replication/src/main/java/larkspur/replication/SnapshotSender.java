@@ -149,5 +149,7 @@ final class SnapshotSender {
             }
             return expired;
         });
+        // A snapshot is of no use unless the log still goes on from it when it has arrived.
+        host.log.stretch(!exports.isEmpty());
     }
 }

@@ -32,6 +32,7 @@ public final class SharedLog implements AutoCloseable {
     private int previousEnd;
     private @Nullable Segment spare;
     private boolean preparingSpare;
+    private boolean stretched;
 
     /**
      * Recovers the log, or starts one.
@@ -158,10 +159,15 @@ public final class SharedLog implements AutoCloseable {
         });
     }
 
+    /** While stretched it keeps twice as much, and no more, so that a slow peer can't fill the disk. */
+    public void stretch(boolean stretch) {
+        stretched = stretch;
+    }
+
     private void prepareSpare(long number) {
         preparingSpare = true;
         List<Segment> obsolete = new ArrayList<>();
-        while (segments.size() >= keptSegments && isCovered(segments.getFirst())) {
+        while (segments.size() >= (stretched ? 2 * keptSegments : keptSegments) && isCovered(segments.getFirst())) {
             Segment oldest = segments.removeFirst();
             groups.values().forEach(group -> group.forget(oldest));
             obsolete.add(oldest);
