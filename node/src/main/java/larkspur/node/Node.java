@@ -2,7 +2,6 @@ package larkspur.node;
 
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import larkspur.api.Cluster;
 import larkspur.intake.Intake;
 import larkspur.payment.Payment;
@@ -27,7 +26,6 @@ public final class Node {
     /**
      * Opens the node's stores and sets to work. Call it on the loop.
      *
-     * @param overloaded whether new orders should be turned away
      * @return the cluster, for the API to serve
      */
     public static Cluster start(
@@ -36,13 +34,15 @@ public final class Node {
             Stores stores,
             HttpClient paymentClient,
             HttpClient warehouseClient,
-            BooleanSupplier overloaded) {
+            Strain strain) {
         Provider paymentProvider = new HttpProvider(paymentClient, settings.callTimeout());
         Provider warehouse = new HttpProvider(warehouseClient, settings.callTimeout());
         Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
         Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
 
-        Intake intake = new Intake(settings.backlogLimit(), settings.shards(), settings.keyWindow());
+        RingPlacement placement = placement(settings);
+        DiskWatch disks = new DiskWatch(world, placement, strain.shortOfDisk());
+        Intake intake = new Intake(settings.backlogLimit(), settings.shards(), settings.keyWindow(), disks::isShort);
         Caller payment = new StepService(new Payment());
         if (settings.poisonCustomer().isPresent()) {
             payment = new PoisonDrill(payment, settings.poisonCustomer().get());
@@ -53,10 +53,10 @@ public final class Node {
                 Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget()),
                 Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget()));
 
-        RingPlacement placement = placement(settings);
         Saga saga = new Saga(world, stores, placement, participants);
         Reports reports = new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate));
-        Cluster cluster = new ClusterView(settings, placement, saga, saga.requestsTo(intake, overloaded), reports);
+        Cluster cluster =
+                new ClusterView(settings, placement, saga, saga.requestsTo(intake, strain.overloaded()), reports);
         saga.start();
         return cluster;
     }

@@ -2,6 +2,7 @@ package larkspur.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -30,6 +31,9 @@ final class NodeProcess {
     private static final Duration OVERLOAD_LAG = Duration.ofMillis(50);
     /** Lets requests that were forwarded during the hand-over get their answers. */
     private static final Duration LAST_ANSWERS = Duration.ofMillis(200);
+
+    /** For open orders, the log and compaction. A small disk keeps a quarter. */
+    private static final long DISK_RESERVE_BYTES = 1L << 30;
 
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
@@ -60,7 +64,9 @@ final class NodeProcess {
                 stores,
                 new Http2Client(loop, settings.paymentUrl()),
                 new Http2Client(loop, settings.warehouseUrl()),
-                () -> loop.lagNanos() > OVERLOAD_LAG.toNanos());
+                new Strain(
+                        () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
+                        () -> isShortOfDisk(settings.dataDir().toFile())));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, cluster, registry).start(settings.dataDir());
         HttpServer.start(
@@ -70,6 +76,10 @@ final class NodeProcess {
                 HttpApi.MAX_BODY_BYTES,
                 new HttpApi(loop, cluster, settings.storefrontKey(), settings.operatorKey(), random, registry));
         return stores;
+    }
+
+    private static boolean isShortOfDisk(File folder) {
+        return folder.getUsableSpace() < Math.min(DISK_RESERVE_BYTES, folder.getTotalSpace() / 4);
     }
 
     private static void stop(NettyLoop loop, Stores stores) {

@@ -50,7 +50,7 @@ public record NodeSettings(
     public static final int PEER_PORT_OFFSET = 100;
 
     private static final int HIGHEST_PORT = 65_535;
-    private static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
+    static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
 
     public NodeSettings {
         nodes = List.copyOf(nodes);

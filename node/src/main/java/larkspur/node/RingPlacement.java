@@ -26,6 +26,14 @@ record RingPlacement(int nodes, int shards, Map<String, List<Integer>> serviceNo
                 .toList();
     }
 
+    /** The nodes that hold any of a shard's stores. */
+    List<Integer> nodesOfShard(int shard) {
+        return NodeSettings.SERVICES.stream()
+                .flatMap(service -> nodesOf(new StoreId(service, shard)).stream())
+                .distinct()
+                .toList();
+    }
+
     /** Nodes that differ in this would look for an order in different places. */
     String fingerprint() {
         return "ring 1: %d nodes, %d shards, services %s".formatted(nodes, shards, new TreeMap<>(serviceNodes));

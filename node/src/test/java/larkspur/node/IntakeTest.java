@@ -181,13 +181,26 @@ class IntakeTest {
 
     @Test
     void theShardsSharesAddUpToTheLimit() {
-        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW);
+        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW, _ -> false);
         Request read = Request.newBuilder().setReadBacklog(true).build();
         List<Long> shares = new ArrayList<>();
         for (bench.shard = 0; bench.shard < 3; bench.shard++) {
             shares.add(intake.answer(bench.intake, read).getBacklog().getLimit());
         }
         assertThat(shares).containsExactly(1_666_667L, 1_666_667L, 1_666_666L);
+    }
+
+    @Test
+    void aShardThatIsShortOfDiskRefusesOnlyNewOrders() {
+        Order order = bench.place("key");
+        bench.shortOfDisk = true;
+        assertThat(bench.place("ada", "other", "tok").getRefusal()).isEqualTo(Refusal.STORAGE_FULL);
+        bench.payment.answer("declined");
+        assertThat(bench.place("key"))
+                .extracting(Order::getId, Order::getStatus)
+                .containsExactly(order.getId(), Status.REJECTED);
+        bench.shortOfDisk = false;
+        assertThat(bench.place("ada", "other", "tok").hasOrder()).isTrue();
     }
 
     @Test

@@ -48,12 +48,13 @@ final class RulesBench {
     final List<Place> places;
     long wallMillis = 1_800_000_000_000L;
     long elapsedMillis;
+    boolean shortOfDisk;
     int shard;
     private int keys;
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
-        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW);
+        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }

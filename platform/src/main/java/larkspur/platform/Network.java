@@ -13,7 +13,8 @@ public interface Network {
     enum Topic {
         REPLICATION(1),
         SAGA(2),
-        NODE(3);
+        NODE(3),
+        SHORT_OF_DISK(4);
 
         public final int number;
 

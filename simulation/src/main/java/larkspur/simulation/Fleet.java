@@ -16,6 +16,7 @@ import larkspur.api.HttpApi;
 import larkspur.load.history.Micros;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
+import larkspur.node.Strain;
 import larkspur.platform.Loop;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
@@ -159,7 +160,7 @@ final class Fleet {
                 leaders.watch(process, stores),
                 client(process, Provider.PAYMENT),
                 client(process, Provider.WAREHOUSE),
-                () -> host.overloaded);
+                new Strain(() -> host.overloaded, () -> false));
         HttpApi api = new HttpApi(
                 loop,
                 view,

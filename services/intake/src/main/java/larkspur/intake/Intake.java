@@ -4,6 +4,7 @@ import com.google.protobuf.Parser;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import larkspur.events.Events;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
@@ -29,10 +30,11 @@ public final class Intake implements Answerer<Request, Reply> {
      *
      * @param backlogLimit the cluster's, which the shards divide among them
      * @param keyWindow how long after an order is final its key is remembered, at least
+     * @param shortOfDisk whether a shard must take no more orders
      */
-    public Intake(long backlogLimit, int shards, Duration keyWindow) {
+    public Intake(long backlogLimit, int shards, Duration keyWindow, IntPredicate shortOfDisk) {
         this.backlogs = new Backlogs(backlogLimit, shards);
-        this.storefront = new Storefront(backlogs);
+        this.storefront = new Storefront(backlogs, shortOfDisk);
         this.jobs = new BulkJobs(backlogs);
         this.keyWindow = keyWindow;
     }

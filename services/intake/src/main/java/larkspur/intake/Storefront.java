@@ -2,6 +2,7 @@ package larkspur.intake;
 
 import com.google.protobuf.ByteString;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.OrderPlaced;
@@ -19,9 +20,11 @@ import larkspur.rules.Transaction;
 /** What a storefront asks: to place an order, read one, or list a customer's. */
 final class Storefront {
     private final Backlogs backlogs;
+    private final IntPredicate shortOfDisk;
 
-    Storefront(Backlogs backlogs) {
+    Storefront(Backlogs backlogs, IntPredicate shortOfDisk) {
         this.backlogs = backlogs;
+        this.shortOfDisk = shortOfDisk;
     }
 
     Reply.Builder place(Transaction tx, PlaceOrder request) {
@@ -35,6 +38,9 @@ final class Storefront {
                             && earlier.getBasket().equals(request.getBasket())
                     ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
                     : refuse(Refusal.KEY_REUSED);
+        }
+        if (shortOfDisk.test(tx.shard())) {
+            return refuse(Refusal.STORAGE_FULL);
         }
         if (backlogs.isFull(tx)) {
             return refuse(Refusal.BACKLOG_FULL);

@@ -1,0 +1,57 @@
+package larkspur.node;
+
+import com.google.protobuf.Empty;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import larkspur.platform.Network.Topic;
+import larkspur.saga.Surroundings;
+
+/**
+ * Knows which shards are short of disk. An order is written to every replica, so a node that is short says so to the nodes that
+ * it shares a shard with, for as long as it is. One that has stopped says nothing, and the others go on without it.
+ */
+final class DiskWatch {
+    private static final Duration PERIOD = Duration.ofMillis(250);
+    private static final Duration REMEMBERED = Duration.ofSeconds(2);
+
+    private final Surroundings world;
+    private final List<List<Integer>> nodesByShard;
+    private final List<Integer> neighbours;
+    private final BooleanSupplier shortOfDisk;
+    private final Map<Integer, Long> shortAtNanos = new HashMap<>();
+
+    DiskWatch(Surroundings world, RingPlacement placement, BooleanSupplier shortOfDisk) {
+        this.world = world;
+        this.shortOfDisk = shortOfDisk;
+        this.nodesByShard = IntStream.range(0, placement.shards())
+                .mapToObj(placement::nodesOfShard)
+                .toList();
+        this.neighbours = nodesByShard.stream()
+                .filter(nodes -> nodes.contains(world.node()))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+        world.network()
+                .listen(
+                        Topic.SHORT_OF_DISK,
+                        (from, _) -> shortAtNanos.put(from, world.loop().nanoTime()));
+        world.loop().execute(this::look);
+    }
+
+    boolean isShort(int shard) {
+        return !shortAtNanos.isEmpty() && nodesByShard.get(shard).stream().anyMatch(shortAtNanos::containsKey);
+    }
+
+    private void look() {
+        long now = world.loop().nanoTime();
+        shortAtNanos.values().removeIf(at -> now - at > REMEMBERED.toNanos());
+        if (shortOfDisk.getAsBoolean()) {
+            neighbours.forEach(node -> world.network().send(node, Topic.SHORT_OF_DISK, Empty.getDefaultInstance()));
+        }
+        world.loop().schedule(PERIOD, this::look);
+    }
+}
