@@ -147,7 +147,7 @@ final class Dispatcher {
         Place place = new Place(0, ++lastNumber);
         Task task = Task.newBuilder()
                 .setCall(call.getKey().isEmpty() ? keyed(call, lastNumber) : call)
-                .setOutageMillis(outage.downMillis())
+                .setOutageMillis(outage.startMillis())
                 .build();
         Gate.Permit permit = queue.peek() == null ? operation.circuit().tryAcquire(queue.lane()) : null;
         if (permit == null) {
@@ -223,9 +223,11 @@ final class Dispatcher {
 
     /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */
     private long failingMillis(Task task) {
-        return task.hasFailingSince()
-                ? Math.max(0, reign.elapsedMillis() - task.getFailingSince())
-                : outage.downMillis() - task.getOutageMillis();
+        return Math.max(
+                0,
+                task.hasFailingSince()
+                        ? reign.elapsedMillis() - task.getFailingSince()
+                        : outage.spentMillis() - task.getOutageMillis());
     }
 
     private boolean isForward(Call call) {

@@ -37,8 +37,17 @@ final class Outage {
         return clock.getDown();
     }
 
-    long downMillis() {
-        return clock.getDownMillis();
+    /** The clock that budgets run on, as far as it is certain. */
+    long spentMillis() {
+        return clock.getDownMillis() + clock.getUnnoticedMillis();
+    }
+
+    /** Where a new task's budget starts on that clock, so that it isn't charged for what the next tick will add. */
+    long startMillis() {
+        return spentMillis()
+                + (clock.getDown()
+                        ? reign.elapsedMillis() - tickedMillis
+                        : circuit.heldFor().toMillis());
     }
 
     void answered() {
@@ -53,6 +62,10 @@ final class Outage {
         }
         long downMillis = clock.getDownMillis() + (clock.getDown() ? now - tickedMillis : 0);
         OutageClock.Builder next = clock.toBuilder().setDown(down).setDownMillis(downMillis);
+        if (down && !clock.getDown()) {
+            next.setUnnoticedMillis(
+                    clock.getUnnoticedMillis() + circuit.heldFor().toMillis());
+        }
         if (down != clock.getDown() || !originSet) {
             next.setChanges(clock.getChanges() + 1)
                     .setOrigin(reign.world().wallClock().millis() - downMillis);

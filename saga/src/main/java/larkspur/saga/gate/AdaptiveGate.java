@@ -1,5 +1,6 @@
 package larkspur.saga.gate;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -86,6 +87,11 @@ public final class AdaptiveGate implements Gate {
         @Override
         public boolean isDown() {
             return silence.lengthNanos(clock.getAsLong()) >= DOWN_AFTER_NANOS;
+        }
+
+        @Override
+        public Duration heldFor() {
+            return Duration.ofNanos(silence.lengthNanos(clock.getAsLong()));
         }
 
         private final class Call implements Permit {

@@ -1,5 +1,6 @@
 package larkspur.saga.gate;
 
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ public interface Gate {
 
         /** True while the operation fails for everyone, as opposed to some orders. Retry budgets run while it is. */
         boolean isDown();
+
+        /** For how long first attempts have been held back for want of answers, or zero. After a few seconds it is down. */
+        Duration heldFor();
     }
 
     /** Leave for one call, which is sent within a commit's time, after a look-up if an earlier one is in doubt. */
