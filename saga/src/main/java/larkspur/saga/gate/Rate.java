@@ -125,7 +125,8 @@ final class Rate {
             return share();
         }
         boolean calm = requestsSinceThrottled >= CALM_REQUESTS || calmSlots >= CALM_SLOTS;
-        return perSecond * (calm ? CLIMB_PER_SLOT : CREEP_PER_SLOT);
+        // Without its share here, a node that is too slow to meet a 429 each second would never gain on the others.
+        return calm ? perSecond * CLIMB_PER_SLOT : Math.max(perSecond * CREEP_PER_SLOT, share());
     }
 
     /** The headroom is 20% up to 70 requests a second, 13% at 1,000 and 3% at 30,000. */
