@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import larkspur.platform.Loop;
 import larkspur.rules.Backoff;
 import larkspur.rules.Table;
 import larkspur.rules.v1.Call;
@@ -32,6 +33,7 @@ final class Dispatcher {
     private final Reign reign;
     private final Outlet outlet;
     private final Outage outage;
+    private final CatchUp catchUp;
     /** In order of priority. */
     private final Map<String, Operation> operations = new LinkedHashMap<>();
 
@@ -45,6 +47,7 @@ final class Dispatcher {
         this.reign = reign;
         this.outlet = outlet;
         this.outage = new Outage(reign, outlet);
+        this.catchUp = new CatchUp(reign.world().loop().nanoTime());
         this.lastNumber = NUMBERS.getOrEmpty(reign.rows(), ByteString.EMPTY).getValue();
         outlet.caller().followUpOperations().forEach(name -> open(name, Lane.URGENT));
         this.forward = open(outlet.caller().forwardOperation(), Lane.FIRST);
@@ -110,6 +113,12 @@ final class Dispatcher {
         }
     }
 
+    /** A task that had left its queue is back in its place. */
+    void requeued() {
+        catchUp.queued();
+        pollWhileWaiting();
+    }
+
     /** A task that has left its queue has failed. It backs off, or is given up if its budget is spent. */
     void failed(Task task, long tookMillis, String error) {
         long now = reign.elapsedMillis();
@@ -129,6 +138,7 @@ final class Dispatcher {
                     tx -> outlet.caller().onDelayed(tx, call, Duration.ofMillis(failing), Duration.ofMillis(wait)));
         }
         operationOf(call).retries().add(new Place(due, ++lastNumber), failed);
+        catchUp.queued();
         saveNumber();
     }
 
@@ -152,13 +162,14 @@ final class Dispatcher {
         Gate.Permit permit = queue.peek() == null ? operation.circuit().tryAcquire(queue.lane()) : null;
         if (permit == null) {
             queue.add(place, task);
+            catchUp.queued();
         } else {
             queue.addTaken(place, new Flight(reign, outlet, this, queue, place, task, permit).start());
         }
     }
 
     private void startWaiting(Operation operation, TaskQueue queue) {
-        for (int started = 0; started < STARTS_A_TICK && isDue(queue); started++) {
+        for (int started = 0; started < STARTS_A_TICK && catchUp.allows() && isDue(queue); started++) {
             Gate.Permit permit = operation.circuit().tryAcquire(queue.lane());
             if (permit == null) {
                 return;
@@ -167,6 +178,7 @@ final class Dispatcher {
             boolean probe = queue.lane() == Lane.FIRST && operation.circuit().isDown();
             Map.Entry<Place, Task> next = Objects.requireNonNull(probe ? queue.peekLast() : queue.peek());
             queue.take(next.getKey());
+            catchUp.started();
             queue.update(
                     next.getKey(),
                     new Flight(reign, outlet, this, queue, next.getKey(), next.getValue(), permit).start());
@@ -178,7 +190,7 @@ final class Dispatcher {
         return next != null && next.getKey().dueMillis() <= reign.elapsedMillis();
     }
 
-    void pollWhileWaiting() {
+    private void pollWhileWaiting() {
         if (polling) {
             return;
         }
@@ -191,8 +203,12 @@ final class Dispatcher {
         }
         if (waiting) {
             polling = true;
-            reign.world().loop().schedule(hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN, () -> {
+            Loop loop = reign.world().loop();
+            Duration delay = hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN;
+            long setAt = loop.nanoTime();
+            loop.schedule(delay, () -> {
                 polling = false;
+                catchUp.polled(setAt, setAt + delay.toNanos(), loop.nanoTime());
                 if (reign.isCurrent()) {
                     reign.requestSeal();
                 }

@@ -127,7 +127,7 @@ final class Flight {
 
     private void putBack() {
         queue.putBack(place, taskAsKnown());
-        dispatcher.pollWhileWaiting();
+        dispatcher.requeued();
     }
 
     private Task taskAsKnown() {

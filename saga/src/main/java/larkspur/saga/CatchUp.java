@@ -1,0 +1,74 @@
+package larkspur.saga;
+
+/**
+ * Holds the work on a store's backlog to what the node can spare. The gate protects the provider, but a provider may take
+ * far more than the node, and then a backlog would crowd out the shoppers.
+ *
+ * <p>Each call that joins a queue pays for one to leave. On top of that comes an extra rate, which rises while the loop's timers
+ * are punctual and falls while they are late. It rises slowly, because most of a call's cost comes a second later, with its
+ * answer and the steps that follow. An old order costs more than a new one, since its rows are on disk. So a node that is close
+ * to turning orders away lets the queue grow instead.
+ */
+final class CatchUp {
+    /** A tenth of the lateness at which new orders are turned away. */
+    private static final double TOLERATED_LATENESS_NANOS = 5e6;
+
+    /** Beyond this, a call that joins pays for less than one. */
+    private static final double ALARMING_LATENESS_NANOS = 15e6;
+
+    private static final double LEAST_PAY = 0.2;
+    private static final double PAY_CHANGE_PER_SECOND = 0.05;
+
+    private static final double LEAST_EXTRA_PER_SECOND = 250;
+    private static final double MOST_EXTRA_PER_SECOND = 50_000;
+
+    /** Of the rate's logarithm, each second. It rises by half on a punctual loop, and is halved in 7 s when not needed. */
+    private static final double RISE = 0.4;
+
+    private static final double STEEPEST_FALL = -1;
+    private static final double UNNEEDED_FALL = -0.1;
+
+    /** The queue that a hiccup leaves goes at once. */
+    private static final double MOST_CREDIT = 512;
+
+    private double extraPerSecond = LEAST_EXTRA_PER_SECOND;
+    private double pay = 1;
+    private double credit = MOST_CREDIT;
+    private long polledAt;
+
+    CatchUp(long nowNanos) {
+        this.polledAt = nowNanos;
+    }
+
+    void queued() {
+        credit = Math.min(MOST_CREDIT, credit + pay);
+    }
+
+    boolean allows() {
+        return credit >= 1;
+    }
+
+    void started() {
+        credit--;
+    }
+
+    /** A timer has run, as one does every few milliseconds while calls wait. */
+    void polled(long setAt, long dueAt, long now) {
+        adjust(0, false, setAt);
+        adjust((double) (now - dueAt), credit < MOST_CREDIT / 2, now);
+    }
+
+    private void adjust(double latenessNanos, boolean needed, long until) {
+        double seconds = (until - polledAt) / 1e9;
+        polledAt = until;
+        credit = Math.min(MOST_CREDIT, credit + extraPerSecond * seconds);
+
+        double room = RISE * (1 - latenessNanos / TOLERATED_LATENESS_NANOS);
+        double slope = Math.clamp(room, STEEPEST_FALL, needed ? RISE : UNNEEDED_FALL);
+        extraPerSecond = Math.clamp(
+                extraPerSecond * StrictMath.exp(slope * seconds), LEAST_EXTRA_PER_SECOND, MOST_EXTRA_PER_SECOND);
+
+        double calm = Math.max(-4, 1 - latenessNanos / ALARMING_LATENESS_NANOS);
+        pay = Math.clamp(pay + calm * PAY_CHANGE_PER_SECOND * seconds, LEAST_PAY, 1);
+    }
+}

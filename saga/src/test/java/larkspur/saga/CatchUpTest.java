@@ -1,0 +1,104 @@
+package larkspur.saga;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CatchUpTest {
+    @ParameterizedTest
+    @CsvSource({"2000, 4000", "2000, 8000", "0, 3000", "8000, 20000"})
+    void aBacklogGetsWhatTheNodeCanSpareAndNoMore(int arrivals, int capacity) {
+        Node node = new Node(arrivals, capacity);
+        node.run(15);
+
+        assertThat(node.run(60)).as("calls a second").isGreaterThan(0.6 * capacity);
+        assertThat(node.worstLatenessMillis).isLessThan(50);
+    }
+
+    @Test
+    void aNodeThatIsAlwaysLateStillGainsOnItsBacklog() {
+        Node node = new Node(2000, 1_000_000);
+        node.idleLatenessMillis = 10;
+
+        assertThat(node.run(30)).isBetween(2200.0, 2300.0);
+    }
+
+    @Test
+    void aNodeThatCannotKeepUpLetsItsBacklogGrow() {
+        Node node = new Node(2000, 1800);
+        node.run(30);
+        node.worstLatenessMillis = 0;
+
+        assertThat(node.run(30)).isBetween(1200.0, 1800.0);
+        assertThat(node.worstLatenessMillis).isLessThan(50);
+    }
+
+    @Test
+    void aPaceFoundInAQuietHourIsForgotten() {
+        Node node = new Node(0, 20_000);
+        node.run(30);
+        node.now += 60_000_000_000L;
+
+        assertThat(node.run(1)).isLessThan(1200);
+    }
+
+    /** Has an endless backlog. A call's cost comes a second after it starts, and timers are later the busier the loop is. */
+    private static final class Node {
+        private static final long POLL_NANOS = 5_000_000;
+
+        private record Cost(long dueAt, int calls) {}
+
+        private final CatchUp catchUp = new CatchUp(0);
+        private final Deque<Cost> costs = new ArrayDeque<>();
+        private final int arrivals;
+        private final int capacity;
+        private double arrived;
+        private double busyShare;
+        /** As measured on a lightly loaded node. Timers are then 5 ms late at 70% of the capacity. */
+        double idleLatenessMillis = 1.5;
+
+        double worstLatenessMillis;
+        long now;
+
+        Node(int arrivals, int capacity) {
+            this.arrivals = arrivals;
+            this.capacity = capacity;
+        }
+
+        /** Returns the calls started a second. */
+        double run(int seconds) {
+            long started = 0;
+            for (long end = now + seconds * 1_000_000_000L; now < end; ) {
+                double latenessMillis = idleLatenessMillis / Math.max(0.001, 1 - busyShare);
+                worstLatenessMillis = Math.max(worstLatenessMillis, latenessMillis);
+                long setAt = now;
+                now += POLL_NANOS + (long) (latenessMillis * 1e6);
+                catchUp.polled(setAt, setAt + POLL_NANOS, now);
+                started += work((now - setAt) / 1e9);
+            }
+            return (double) started / seconds;
+        }
+
+        private int work(double seconds) {
+            for (arrived += arrivals * seconds; arrived >= 1; arrived--) {
+                catchUp.queued();
+            }
+            int calls = 0;
+            for (; catchUp.allows(); calls++) {
+                catchUp.started();
+            }
+            costs.add(new Cost(now + 1_000_000_000, calls));
+            double due = 0;
+            while (costs.getFirst().dueAt() <= now) {
+                due += costs.removeFirst().calls();
+            }
+            // Answers are spread over about half a second.
+            busyShare += (due / capacity - busyShare * seconds) / 0.5;
+            return calls;
+        }
+    }
+}
