@@ -135,7 +135,7 @@ final class Providers {
                 .toList();
     }
 
-    private List<String> get(Provider provider, String control) {
+    List<String> get(Provider provider, String control) {
         List<HttpResponse> answer = new ArrayList<>();
         send(provider, HttpRequest.get("/sim/" + control, Headers.NONE), answer::add);
         simulation.runUntil(() -> !answer.isEmpty(), PATIENCE);
