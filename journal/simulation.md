@@ -32,6 +32,7 @@ All on 6 to 8 cores of a shared AMD EPYC server. A seed means something else aft
 | 6,000 with only poison and 400s; 4,000 with only disks and the network | 0 | |
 | **100,000** (from seed 100,000), in 20 minutes | 1 | The harness: it judged while the closing job still ran |
 | 15,000 (from 200,000), after that and bug 6 were fixed | 0 | |
+| 7,000 (from 300,000), after later changes to the gate, the budget and replication | 0 | |
 
 The 100,000 covered 2.0 million simulated seconds, 3.0 million orders (1,926,594 confirmed, 1,033,455 rejected, 75,912
 cancelled, and the one of that failure), 39 million sightings, 2.7 million terms and 1.2 million look-ups. Each of 21 kinds of
