@@ -12,10 +12,13 @@ from .record import View
 ACTIONS = (("replay",), ("replay", "replay"), ("cancel",), ("replay", "cancel"), ("cancel", "cancel"))
 
 
-async def meddle(client: Client, recent: Sequence[View], dice: random.Random) -> None:
+async def meddle(client: Client, recent: Sequence[View], dice: random.Random, closed: asyncio.Event) -> None:
+    """Ends between turns, since a request that was abandoned would be missing from the record."""
     cursor = ""
     for turn in itertools.count(1):
         await asyncio.sleep(0.3)
+        if closed.is_set():
+            return
         page = await client.ask(f"/v1/dead-letters?limit=20&cursor={quote(cursor)}") or {}
         cursor = page.get("next_cursor") or ""
         orders = [(letter["customer"], letter["order"]) for letter in page.get("dead_letters", [])]

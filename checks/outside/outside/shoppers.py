@@ -26,10 +26,10 @@ class Shoppers:
         self._seed = seed
         self._linger_s = linger_s
         self._popularity = list(itertools.accumulate(rank**-skew for rank in range(1, 20_001)))
-        self._closed = asyncio.Event()
+        self.closed = asyncio.Event()
 
     async def arrive(self, rate: int) -> None:
-        """Runs until close(), and then until every shopper has left."""
+        """Runs until `closed` is set, and then until every shopper has left."""
         began = due = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             for number in itertools.count():
@@ -40,12 +40,9 @@ class Shoppers:
                 self.most_late_s = max(self.most_late_s, late_s)
                 if late_s > 1:
                     due += late_s  # a starved client offers less, rather than falling ever further behind
-                if self._closed.is_set():
+                if self.closed.is_set():
                     return
                 tasks.create_task(self._shop(number, tasks))
-
-    def close(self) -> None:
-        self._closed.set()
 
     async def _shop(self, number: int, tasks: asyncio.TaskGroup) -> None:
         dice = random.Random(f"{self._seed}/{number}")
@@ -93,13 +90,13 @@ class Shoppers:
             await self._client.read(view.customer, view.id)
         if dice.random() < 0.4:
             await self._pause(dice.uniform(0, self._linger_s))
-            if not self._closed.is_set():
+            if not self.closed.is_set():
                 await self._client.read(view.customer, view.id)
 
     async def _follow(self, view: View) -> None:
         """Each change is read again at once through another node, which is when a stale answer would show."""
         for _ in range(8):
-            if view.status in FINAL or self._closed.is_set():
+            if view.status in FINAL or self.closed.is_set():
                 return
             if views := (await self._client.wait(view, wait_s=2)).views:
                 view = views[0]
@@ -107,7 +104,7 @@ class Shoppers:
 
     async def _pause(self, seconds: float) -> None:
         until = time.monotonic() + seconds
-        while (left_s := until - time.monotonic()) > 0 and not self._closed.is_set():
+        while (left_s := until - time.monotonic()) > 0 and not self.closed.is_set():
             await asyncio.sleep(min(left_s, 2))
 
     def _intent(self, dice: random.Random, number: int, customer: str, key: str) -> Intent:

@@ -67,15 +67,14 @@ class Trial:
         await self._prepare()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._shoppers.arrive(RATE))
-            meddler = tasks.create_task(self._meddle())
+            tasks.create_task(self._meddle())
             await asyncio.sleep(RAMP_S + 3)
             try:
                 await self._scenario.script(self)
             except RuntimeError as error:
                 self.recorder.add(Probe("D1", False, f"the script stopped early: {error}"))
             await self.providers.put("faults", [])
-            meddler.cancel()
-            self._shoppers.close()
+            self._shoppers.closed.set()
         late_s = self._shoppers.most_late_s
         self.recorder.add(Probe("C1", late_s < 1, f"the client ran {late_s:.1f} s late, so give it more CPU"))
         await self._settle()
@@ -91,7 +90,8 @@ class Trial:
 
     async def _meddle(self) -> None:
         if self._scenario.meddling:
-            await meddle(self.client, self._shoppers.recent, random.Random(f"{self._seed}/meddler"))
+            dice = random.Random(f"{self._seed}/meddler")
+            await meddle(self.client, self._shoppers.recent, dice, self._shoppers.closed)
 
     async def _settle(self) -> None:
         """The cluster's own counts only say when to stop waiting. Whether all is settled is for the judge."""
