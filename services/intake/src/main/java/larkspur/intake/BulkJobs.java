@@ -23,7 +23,11 @@ import larkspur.rules.Transaction;
 final class BulkJobs {
     private static final Table<JobBook> BOOK = new Table<>('j', JobBook.getDefaultInstance());
     private static final int KEPT = 100;
-    private static final int ORDERS_AT_A_TIME = 200;
+    /**
+     * This sets the pace. Steps are 10 ms apart, and further on a busy loop, so a job slows down when new orders need the node.
+     * With larger steps only the job's window holds it back, and that fills the node first.
+     */
+    private static final int ORDERS_AT_A_TIME = 16;
 
     private final Backlogs backlogs;
 
