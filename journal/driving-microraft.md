@@ -12,8 +12,17 @@ and timers don't fit a node with one loop and a log on disk, so those are ours. 
 | After a restore, its next snapshot can claim to keep entries from before the restore | With a snapshot every 16 entries it keeps at most one |
 | Walks back one entry a round trip, and never lowers a match index | A rejection carries the follower's commit index, and the leader jumps there |
 | Sends an append for each new commit index | That news waits for the next entry or heartbeat |
-| Leaves an entry that was appended during a read until the next heartbeat | We send it when the read is answered |
+| Waits for a follower's reply before it sends more | An entry leaves in the tick that seals it, with up to eight unanswered |
+| Drops an append that starts below the follower's commit index, new entries and all | The leader goes back once for each loss |
 | Learns no term from a refused pre-vote | We adopt the term |
+
+## Sending ahead
+
+The first version of sending ahead went back at every rejection. One lost packet has all the appends behind it rejected, so the
+leader sent several copies, the follower dropped the later ones with their new entries, and those drops were new losses. Every
+entry still committed, so no check noticed. In the simulation, with an entry each millisecond and round trips of 3 to 6 ms, one
+2 ms cut left that follower's traffic at 5 to 8.6 times its usual size, with no fall in the next second. Appends are now numbered,
+and a rejection of one from before the last going back is ignored. `LostAppendTest` holds the traffic within 5% of the usual.
 
 ## Timers
 

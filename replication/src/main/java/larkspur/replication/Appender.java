@@ -18,8 +18,9 @@ final class Appender {
     /** A follower that owes a reply for this many entries gets no more, so a dead node costs no reads. */
     private static final int MOST_UNANSWERED = 8;
 
-    /** What a follower has been sent in this term. */
+    /** What a follower has been sent in this term, since it was last rewound. */
     private static final class Sent {
+        long firstFlow;
         long index;
         long query;
     }
@@ -27,18 +28,25 @@ final class Appender {
     private final GroupLog log;
     private final Map<Integer, Sent> sent = new HashMap<>();
     private int term;
+    /** Numbers the appends. A reply echoes the number. */
+    private long lastFlow;
 
     Appender(GroupLog log) {
         this.log = log;
     }
 
-    /** What was sent to the follower has not all arrived. */
-    void rewind(int follower) {
-        sent.remove(follower);
+    /**
+     * The follower has rejected an append. False if an earlier rewind has dealt with it: one loss has every append behind it
+     * rejected. Going back for each would send copies that start below the follower's commit index, which MicroRaft drops
+     * whole, and each drop would be a new loss.
+     */
+    boolean rewind(int follower, Raft.Echo rejected) {
+        Sent to = sent.get(follower);
+        return to != null && rejected.getFlow() >= to.firstFlow && sent.remove(follower, to);
     }
 
     /** Null if it would only bring news of a commit, which can wait for the next entry or heartbeat. */
-    Raft.Append.@Nullable Builder append(int follower, long nextIndex, Raft.Echo echo, boolean heartbeat) {
+    Raft.Append.@Nullable Builder append(int follower, long nextIndex, long query, boolean heartbeat) {
         if (term != log.term()) {
             term = log.term();
             sent.clear();
@@ -46,16 +54,19 @@ final class Appender {
         // A follower that is fetching a snapshot is probed again soon, as the log may go on from it only for a moment.
         boolean probe = !sent.containsKey(follower);
         Sent to = sent.computeIfAbsent(follower, _ -> new Sent());
+        if (probe) {
+            to.firstFlow = lastFlow + 1;
+        }
         to.index = Math.max(to.index, nextIndex - 1);
         long previous = Math.max(to.index, log.base().index());
         boolean hasEntries =
                 previous == to.index && previous < log.lastIndex() && previous - nextIndex < MOST_UNANSWERED - 1;
-        if (!hasEntries && !probe && !heartbeat && echo.getQuery() <= to.query) {
+        if (!hasEntries && !probe && !heartbeat && query <= to.query) {
             return null;
         }
-        to.query = echo.getQuery();
+        to.query = query;
         Raft.Append.Builder append = Raft.Append.newBuilder()
-                .setEcho(echo)
+                .setEcho(RaftMessages.echo(query, ++lastFlow))
                 .setPrevious(Positions.write(log.positionOf(previous)))
                 .setOldest(previous == log.base().index());
         long last = hasEntries ? Math.min(log.lastIndex(), previous + MOST_ENTRIES) : to.index;

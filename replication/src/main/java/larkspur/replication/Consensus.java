@@ -162,7 +162,6 @@ final class Consensus {
 
     /** Any reply may have made room for more. */
     private void sendWhatIsMissing(int node) {
-
         if (follower(node).nextIndex() <= log.lastIndex()) {
             raft.sendAppendEntriesRequest(new Member(node));
         }
@@ -170,10 +169,12 @@ final class Consensus {
 
     /** Goes back to where the logs surely agree, in one step, and below the match index if the follower has lost entries. */
     private void goBack(int node, Raft.Rejected rejected) {
+        if (!appender.rewind(node, rejected.getEcho())) {
+            return;
+        }
         FollowerState follower = follower(node);
         follower.matchIndex(Math.min(follower.matchIndex(), rejected.getCommitIndex()));
         follower.nextIndex(rejected.getCommitIndex() + 1);
-        appender.rewind(node);
         // A follower that lacks even the oldest entry is fetching a snapshot, and needs only heartbeats.
         if (rejected.getPreviousIndex() > log.base().index()) {
             sendWhatIsMissing(node);
@@ -241,24 +242,21 @@ final class Consensus {
         for (Outgoing next : outgoing) {
             int to = Member.nodeOf(next.to);
             switch (next.message) {
-                case AppendEntriesRequest m ->
-                    sendAppend(to, m.getQuerySequenceNumber(), m.getFlowControlSequenceNumber(), heartbeat);
-                case InstallSnapshotRequest m ->
-                    sendAppend(to, m.getQuerySequenceNumber(), m.getFlowControlSequenceNumber(), heartbeat);
+                case AppendEntriesRequest m -> sendAppend(to, m.getQuerySequenceNumber(), heartbeat);
+                case InstallSnapshotRequest m -> sendAppend(to, m.getQuerySequenceNumber(), heartbeat);
                 default -> send.accept(to, RaftMessages.write(next.message, commitIndex()));
             }
         }
         outgoing.clear();
     }
 
-    private void sendAppend(int to, long query, long flow, boolean heartbeat) {
+    private void sendAppend(int to, long query, boolean heartbeat) {
         if (!leads()) {
             return;
         }
         // The appender does the flow control, so MicroRaft need not wait for a reply.
         follower(to).resetRequestBackoff();
-        Raft.Append.Builder append =
-                appender.append(to, follower(to).nextIndex(), RaftMessages.echo(query, flow), heartbeat);
+        Raft.Append.Builder append = appender.append(to, follower(to).nextIndex(), query, heartbeat);
         if (append != null) {
             send.accept(to, Raft.newBuilder().setTerm(term()).setAppend(append.setCommitIndex(commitIndex())));
         }
