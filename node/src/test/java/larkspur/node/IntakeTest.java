@@ -5,6 +5,7 @@ import static larkspur.intake.v1.HistoryEntry.Outcome.BOOKED;
 import static larkspur.intake.v1.HistoryEntry.Outcome.CAPTURED;
 import static larkspur.intake.v1.HistoryEntry.Outcome.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -100,6 +101,30 @@ class IntakeTest {
         assertThat(bench.read(order).getHistoryList())
                 .map(HistoryEntry::getOutcome)
                 .containsExactly(AUTHORIZED, RESERVED, BOOKED, CAPTURED);
+    }
+
+    @Test
+    void aVerdictThatBelongsToAnotherOperationIsNotTaken() {
+        Order order = bench.place("key");
+        assertNotTaken(bench.payment, "captured", "voided", "nothing", "no_hold");
+        bench.payment.answer("authorized");
+        assertNotTaken(bench.stock, "released", "nothing");
+        bench.stock.answer("reserved");
+        assertNotTaken(bench.shipping, "unbooked", "nothing");
+        bench.shipping.answer("booked");
+        assertNotTaken(bench.payment, "authorized", "declined", "voided");
+        bench.payment.answer("captured");
+
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
+    }
+
+    private void assertNotTaken(RulesBench.Place step, String... results) {
+        bench.deliverAll();
+        for (String result : results) {
+            Verdict verdict = Verdict.newBuilder().setResult(result).build();
+            assertThatThrownBy(() -> step.caller().onVerdict(step, step.calls.getFirst(), verdict))
+                    .hasMessageContaining(result);
+        }
     }
 
     @Test

@@ -68,18 +68,18 @@ public final class Payment implements StepRules {
     }
 
     @Override
-    public Outcome outcome(ProviderRequest request, Verdict verdict) {
-        return switch (verdict.getResult()) {
-            case "authorized" ->
+    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict) {
+        return switch (operation + ": " + verdict.getResult()) {
+            case "authorize: authorized" ->
                 new Succeeded(Event.newBuilder()
                         .setPaymentAuthorized(PaymentAuthorized.newBuilder()
                                 .setBasket(request.getBasket())
                                 .setHoldExpiresAt(verdict.getExpiresAt())));
-            case "declined" -> new Rejected(Event.newBuilder().setPaymentDeclined(NOTHING));
-            case "captured" -> new Succeeded(Event.newBuilder().setPaymentCaptured(NOTHING));
-            case "voided", "nothing" -> new Undone();
-            case "no_hold", "already_captured" -> new Refused();
-            default -> throw StepRules.unknown(verdict);
+            case "authorize: declined" -> new Rejected(Event.newBuilder().setPaymentDeclined(NOTHING));
+            case "capture: captured" -> new Succeeded(Event.newBuilder().setPaymentCaptured(NOTHING));
+            case "void: voided", "void: nothing" -> new Undone();
+            case "capture: no_hold", "void: already_captured" -> new Refused();
+            default -> throw StepRules.unknown(operation, verdict);
         };
     }
 

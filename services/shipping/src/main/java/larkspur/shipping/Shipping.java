@@ -59,14 +59,14 @@ public final class Shipping implements StepRules {
     }
 
     @Override
-    public Outcome outcome(ProviderRequest request, Verdict verdict) {
-        return switch (verdict.getResult()) {
-            case "booked" ->
+    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict) {
+        return switch (operation + ": " + verdict.getResult()) {
+            case "book: booked" ->
                 new Succeeded(Event.newBuilder()
                         .setShipmentBooked(ShipmentBooked.newBuilder().setTrackingNumber(verdict.getReceipt())));
-            case "undeliverable" -> new Rejected(Event.newBuilder().setUndeliverable(NOTHING));
-            case "unbooked", "nothing" -> new Undone();
-            default -> throw StepRules.unknown(verdict);
+            case "book: undeliverable" -> new Rejected(Event.newBuilder().setUndeliverable(NOTHING));
+            case "unbook: unbooked", "unbook: nothing" -> new Undone();
+            default -> throw StepRules.unknown(operation, verdict);
         };
     }
 

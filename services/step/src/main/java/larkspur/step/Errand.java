@@ -89,7 +89,8 @@ public final class Errand {
     }
 
     void decide(Call call, Verdict verdict) {
-        switch (rules.outcome(Bytes.decode(ProviderRequest.parser(), call.getRequest()), verdict)) {
+        ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
+        switch (rules.outcome(call.getOperation(), request, verdict)) {
             case StepRules.Succeeded(Event.Builder event) -> {
                 if (existing().getPhase() == Phase.CALLING) {
                     save(phase(Phase.DONE).setKey(call.getKey()));

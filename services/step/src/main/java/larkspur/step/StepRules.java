@@ -25,8 +25,8 @@ public interface StepRules {
     /** What it does when it hears how the order ends. */
     Map<KindCase, BiConsumer<Errand, Event>> followUps();
 
-    /** Reads the provider's answer to any of its operations. Throws on one that it doesn't know, and the call is in doubt. */
-    Outcome outcome(ProviderRequest request, Verdict verdict);
+    /** Reads the provider's answer. Throws on one that this operation can't have, and the call is in doubt. */
+    Outcome outcome(String operation, ProviderRequest request, Verdict verdict);
 
     /** What it announces once nothing of its work is left or can appear. */
     default Optional<Event.Builder> undone() {
@@ -43,8 +43,8 @@ public interface StepRules {
         return false;
     }
 
-    static IllegalArgumentException unknown(Verdict verdict) {
-        return new IllegalArgumentException("the provider answered " + verdict.getResult());
+    static IllegalArgumentException unknown(String operation, Verdict verdict) {
+        return new IllegalArgumentException(operation + " was answered " + verdict.getResult());
     }
 
     /** The provider's names. {@code followUps} includes {@code undo}. */

@@ -56,14 +56,14 @@ public final class Stock implements StepRules {
     }
 
     @Override
-    public Outcome outcome(ProviderRequest request, Verdict verdict) {
-        return switch (verdict.getResult()) {
-            case "reserved" ->
+    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict) {
+        return switch (operation + ": " + verdict.getResult()) {
+            case "reserve: reserved" ->
                 new Succeeded(Event.newBuilder()
                         .setStockReserved(StockReserved.newBuilder().setBasket(request.getBasket())));
-            case "out_of_stock" -> new Rejected(Event.newBuilder().setOutOfStock(NOTHING));
-            case "released", "nothing" -> new Undone();
-            default -> throw StepRules.unknown(verdict);
+            case "reserve: out_of_stock" -> new Rejected(Event.newBuilder().setOutOfStock(NOTHING));
+            case "release: released", "release: nothing" -> new Undone();
+            default -> throw StepRules.unknown(operation, verdict);
         };
     }
 
