@@ -18,7 +18,7 @@ public interface Service {
 
     /**
      * Handles an event, exactly once. One sender's events come in order, except that one which fails is tried again behind
-     * those that follow it, and then parked.
+     * those that follow it, and then parked. One without a subject is never parked, and is tried until it succeeds.
      *
      * @throws UnreadableException to have the event parked at once
      */

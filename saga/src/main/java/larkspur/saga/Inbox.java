@@ -75,7 +75,8 @@ final class Inbox {
         }
         int failures = earlierFailures + 1;
         boolean hopeless = failures >= TRIES || failure instanceof UnreadableException;
-        if (hopeless && park(event, failure)) {
+        // Operators replay by subject, so an event without one would stay parked for good.
+        if (hopeless && !event.getSubject().isEmpty() && park(event, failure)) {
             return;
         }
         long wait = (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS);

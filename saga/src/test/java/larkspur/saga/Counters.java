@@ -14,8 +14,8 @@ import larkspur.rules.v1.Envelope;
 
 /**
  * Two toy services that are not idempotent at all, so that any event which the runtime loses, repeats or reorders shows.
- * A request is a word: {@code emit} publishes the next number, {@code replay} redelivers what is parked, and any other reads
- * the counter of that name.
+ * A request is a word: {@code emit} publishes the next number, {@code tick} a 1 about no subject,
+ * {@code replay} redelivers what is parked, and any other reads the counter of that name.
  */
 final class Counters implements Answerer<StringValue, UInt64Value> {
     static final int PAYLOAD_BYTES = 2000;
@@ -74,6 +74,9 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
                         .setPayload(payload)
                         .build());
             }
+            case "tick" ->
+                tx.publish(
+                        Envelope.newBuilder().setType(1).setPayload(Bytes.of(1)).build());
             case "noise" -> tx.publish(Envelope.newBuilder().setType(2).build());
             case "replay" -> tx.takeParked(SUBJECT).forEach(tx::redeliver);
             case "emitted" -> {

@@ -144,6 +144,22 @@ class SagaTest {
     }
 
     @Test
+    void poisonThatNoOperatorCouldReplayIsNotParked() {
+        start(1);
+        sink.bug = _ -> {
+            throw new IllegalStateException("a bug");
+        };
+        ask(source, "tick");
+        simulation.runFor(Duration.ofSeconds(20));
+
+        sink.bug = _ -> {};
+        simulation.runFor(Duration.ofSeconds(40));
+
+        assertThat(ask(sink, "taken")).isOne();
+        assertThat(ask(sink, "parked")).isZero();
+    }
+
+    @Test
     void aWaitingRequestFollowsTheLeaderAndWakesOnAChange() {
         start(1);
         List<Object> answers = new ArrayList<>();

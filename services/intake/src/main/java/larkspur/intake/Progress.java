@@ -80,9 +80,6 @@ final class Progress {
 
     /** Intake itself could not handle an event. */
     static void parkedHere(Transaction tx, Envelope event, String error) {
-        if (event.getSubject().isEmpty()) {
-            return;
-        }
         StoredOrder order = StoredOrder.get(tx, new OrderRef(event.getSubject()));
         order.change(row -> {
             DeadLetters.file(order, row, Step.DONE, Reason.PROCESSING_ERROR, error, false);
