@@ -1,0 +1,153 @@
+package larkspur.node;
+
+import com.google.protobuf.ByteString;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import larkspur.api.Cluster;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.replication.Store;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.rules.Bytes;
+import larkspur.saga.Surroundings;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedProcess;
+import larkspur.testkit.Simulation;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+
+/** A simulated cluster of one node and one shard, whose rows can be given and taken as text: service, table, key, value. */
+final class LoneNode {
+    static final Duration KEY_WINDOW = Duration.ofMinutes(10);
+    private static final int BACKLOG_LIMIT = 8;
+    static final Duration RETRY_BUDGET = Duration.ofSeconds(20);
+    private static final Instant START = Instant.parse("2027-01-05T12:00:00Z");
+    private static final HexFormat HEX = HexFormat.of();
+
+    private final Simulation simulation = new Simulation(1);
+    private final Map<String, Store> led = new TreeMap<>();
+    private Cluster cluster;
+
+    /** @param providers answers a call, or returns null to let it hang */
+    LoneNode(List<String> rows, Optional<String> poisonCustomer, Function<HttpRequest, HttpClient.Result> providers) {
+        new SimulatedCluster(simulation, (process, stores) -> {
+                    HttpClient client = (request, _, callback) -> Optional.ofNullable(providers.apply(request))
+                            .ifPresent(result -> process.loop().execute(() -> callback.accept(result)));
+                    cluster = Node.start(
+                            settings(poisonCustomer),
+                            surroundings(process),
+                            holding(rows, stores),
+                            client,
+                            client,
+                            new Strain(() -> false, () -> false));
+                })
+                .start(0);
+        simulation.runUntil(() -> led.size() == NodeSettings.SERVICES.size(), Duration.ofMinutes(1));
+    }
+
+    void run(Duration time) {
+        simulation.runFor(time);
+    }
+
+    /** Returns at the moment of the reply. */
+    Reply ask(Request.Builder request) {
+        List<Cluster.Outcome> outcomes = new ArrayList<>();
+        cluster.ask(0, request.build(), Duration.ZERO, outcomes::add);
+        simulation.runUntil(() -> !outcomes.isEmpty(), Duration.ofMinutes(1));
+        return ((Cluster.Answered) outcomes.getFirst()).reply();
+    }
+
+    List<String> rows() {
+        List<String> rows = new ArrayList<>();
+        led.forEach((service, store) -> {
+            for (int table = 'A'; table <= 'z'; table++) {
+                ByteString name = Bytes.ofByte(table);
+                store.scan(
+                        name,
+                        name.concat(Bytes.of(-1, -1)),
+                        (key, value) -> rows.add(
+                                String.join(" ", service, name.toStringUtf8(), hex(key.substring(1)), hex(value))));
+            }
+        });
+        return rows;
+    }
+
+    private Stores holding(List<String> rows, Stores stores) {
+        return new Stores() {
+            @Override
+            public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
+                stores.open(id, nodes, store -> {
+                    rows.stream()
+                            .map(row -> row.split(" "))
+                            .filter(row -> row[0].equals(id.service()))
+                            .forEach(row ->
+                                    store.put(ByteString.copyFromUtf8(row[1]).concat(bytes(row[2])), bytes(row[3])));
+                    led.put(id.service(), store);
+                    return onLeading.apply(store);
+                });
+            }
+
+            @Override
+            public Leadership leadership(StoreId id) {
+                return stores.leadership(id);
+            }
+
+            @Override
+            public List<ReplicaStatus> status() {
+                return stores.status();
+            }
+
+            @Override
+            public void handOver(Runnable done) {
+                stores.handOver(done);
+            }
+        };
+    }
+
+    private Surroundings surroundings(SimulatedProcess process) {
+        InstantSource clock = () -> START.plusNanos(simulation.loop().nanoTime());
+        return new Surroundings(0, process.loop(), process.ticker(), process.network(), clock, simulation.newRandom());
+    }
+
+    /** The addresses and the folder are only labels: nothing opens them. */
+    private static NodeSettings settings(Optional<String> poisonCustomer) {
+        URI nowhere = URI.create("http://node.invalid:8080");
+        return new NodeSettings(
+                0,
+                Path.of("unused"),
+                "unused",
+                List.of(nowhere),
+                NodeSettings.defaultPeers(List.of(nowhere)),
+                1,
+                Map.of(),
+                nowhere,
+                nowhere,
+                "storefront",
+                "operator",
+                "cluster",
+                BACKLOG_LIMIT,
+                RETRY_BUDGET,
+                KEY_WINDOW,
+                Duration.ofSeconds(10),
+                poisonCustomer);
+    }
+
+    private static String hex(ByteString bytes) {
+        return bytes.isEmpty() ? "-" : HEX.formatHex(bytes.toByteArray());
+    }
+
+    private static ByteString bytes(String hex) {
+        return hex.equals("-") ? ByteString.EMPTY : ByteString.copyFrom(HEX.parseHex(hex));
+    }
+}

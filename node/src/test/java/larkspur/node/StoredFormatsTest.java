@@ -1,0 +1,274 @@
+package larkspur.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import larkspur.events.v1.Address;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.ListDeadLetters;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Verb;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Every release must take over the rows of every earlier one. A file in {@code src/test/resources} holds all four stores of a
+ * shard that was stopped with an order in each kind of trouble. Never change one: a release that stores something new copies
+ * {@code target/shard.rows} beside them.
+ */
+class StoredFormatsTest {
+    private static final Duration MOMENT = Duration.ofMillis(200);
+    private static final String POISONED = "poisoned";
+    private static final Basket BASKET = Basket.newBuilder()
+            .addLines(Line.newBuilder().setSku("TEA").setQuantity(2).setUnitPrice(1999))
+            .setCurrency("EUR")
+            .setShipTo(Address.newBuilder()
+                    .setName("Zoë")
+                    .setLine1("1 Quay")
+                    .setLine2("2F")
+                    .setCity("Cork")
+                    .setRegion("CO")
+                    .setPostalCode("T12")
+                    .setCountry("IE"))
+            .build();
+    private static final Map<String, String> YES = Map.of(
+            "authorize", "'authorized', 'expires_at': '2027-01-12T12:00:00Z'",
+            "reserve", "'reserved'",
+            "book", "'booked', 'tracking_number': 'T1'",
+            "capture", "'captured'",
+            "void", "'voided'",
+            "release", "'released'");
+
+    /** Each order's key, how it ends, its replays and length of history, and the calls that the new release makes for it. */
+    private static final String SETTLED = """
+            never-sent confirmed no_reason held charged 17/16 [authorize, reserve, book, capture]
+            charged confirmed no_reason held charged 0/4 []
+            declined rejected payment_declined none uncharged 0/1 []
+            capture-refused confirmed no_reason held charged 0/6 [capture]
+            reversing confirmed no_reason held charged 1/7 [lookup, authorize, reserve, book, capture]
+            stuck-at-stock confirmed no_reason held charged 1/6 [reserve, book, capture]
+            poisoned-parked confirmed no_reason held charged 1/6 [authorize, reserve, book, capture]
+            releasing rejected undeliverable none uncharged 0/4 [lookup, lookup]
+            authorizing confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
+            backing-off confirmed no_reason held charged 0/4 [reserve, book, capture]
+            booking confirmed no_reason held charged 0/4 [lookup, capture]
+            poisoned-failing confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
+            just-accepted confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
+            """;
+
+    private final Map<String, Map<String, Optional<HttpClient.Result>>> troubles = new HashMap<>();
+    private final Map<String, List<String>> calls = new HashMap<>();
+    private LoneNode node;
+
+    @ParameterizedTest
+    @ValueSource(strings = "0.1.0")
+    void aShardOfAnEarlierReleaseIsReadAndSettled(String release) throws IOException {
+        settle(Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows")));
+    }
+
+    @Test
+    void soIsOneOfThisRelease() throws IOException {
+        List<String> rows = stopInTrouble();
+        Files.write(Path.of("target/shard.rows"), rows);
+
+        assertThat(rows.stream()
+                        .map(row -> row.split(" ", -1)[1])
+                        .distinct()
+                        .sorted()
+                        .collect(Collectors.joining()))
+                .as("the tables that have a row")
+                .isEqualTo("BCFHINOPTabcdefjknost");
+        calls.clear();
+        troubles.clear();
+        settle(rows);
+    }
+
+    private List<String> stopInTrouble() {
+        node = new LoneNode(List.of(), Optional.of(POISONED), this::provider);
+        HttpClient.Result down = json(503, "{}");
+        HttpClient.Result lost = new HttpClient.InDoubt("lost");
+        // Each replay is a first attempt, and enough of those without an answer are an outage.
+        Order refused = start("never-sent", Map.of("authorize", Optional.of(down)));
+        for (int round = 0; round < 17; round++) {
+            node.ask(Request.newBuilder().setReplay(RulesBench.nameOf(refused)));
+            node.run(LoneNode.RETRY_BUDGET.plusSeconds(10));
+        }
+        start("charged", Map.of());
+        start("declined", Map.of("authorize", Optional.of(verdict("'declined'"))));
+        start("capture-refused", Map.of("capture", Optional.of(verdict("'no_hold'"))));
+        start(
+                "reversing",
+                Map.of("authorize", Optional.of(lost), "lookup", Optional.of(lost), "void", Optional.empty()));
+        start("stuck-at-stock", Map.of("reserve", Optional.of(down)));
+        start("poisoned-parked", Map.of());
+        node.run(LoneNode.KEY_WINDOW.dividedBy(2));
+
+        start(
+                "releasing",
+                Map.of(
+                        "book",
+                        Optional.of(verdict("'undeliverable'")),
+                        "release",
+                        Optional.empty(),
+                        "void",
+                        Optional.empty()));
+        start("authorizing", Map.of("authorize", Optional.empty()));
+        start("backing-off", Map.of("reserve", Optional.of(down)));
+        start("booking", Map.of("book", Optional.empty()));
+        start("poisoned-failing", Map.of());
+        startJob("waiting-for-room", "stock");
+        place("just-accepted");
+        return node.rows();
+    }
+
+    private void settle(List<String> rows) {
+        node = new LoneNode(rows, Optional.empty(), this::provider);
+        node.run(Duration.ofSeconds(5));
+        assertThat(deadLetters())
+                .containsExactly(
+                        "payment PAYMENT_UNAVAILABLE",
+                        "payment PAYMENT_UNAVAILABLE",
+                        "payment PROCESSING_ERROR",
+                        "payment PROVIDER_REFUSED");
+        startJob("the-rest", "");
+        node.run(Duration.ofMinutes(2));
+
+        assertThat(SETTLED.lines()
+                        .map(line -> describe(line.split(" ", -1)[0]) + "\n")
+                        .collect(Collectors.joining()))
+                .isEqualTo(SETTLED);
+        assertThat(node.ask(Request.newBuilder().setReadBacklog(true)).getBacklog())
+                .isEqualTo(Backlog.newBuilder()
+                        .setLimit(8)
+                        .setAccepted(13)
+                        .setSettled(13)
+                        .build());
+        assertThat(node.ask(Request.newBuilder().setReadActions(100))
+                        .getActions()
+                        .getActionsList())
+                .map(action -> action.getJob().getId())
+                .startsWith("the-rest", "waiting-for-room", "")
+                .hasSize(19);
+        assertThat(node.rows()).as("what the steps still hold").noneMatch(row -> row.matches("\\w+ [FPTs] .*"));
+    }
+
+    private List<String> deadLetters() {
+        return node
+                .ask(Request.newBuilder()
+                        .setReadDeadLetters(ListDeadLetters.newBuilder().setLimit(100)))
+                .getDeadLetters()
+                .getDeadLettersList()
+                .stream()
+                .map(letter -> letter.getService() + " " + letter.getReason())
+                .toList();
+    }
+
+    /** Finds an order by its idempotency key, as a client that sends it again does. */
+    private String describe(String key) {
+        Reply reply = place(key);
+        Order order = reply.getOrder();
+        assertThat(reply.getRepeated()).as(key).isTrue();
+        return String.join(
+                        " ",
+                        key,
+                        order.getStatus().name(),
+                        order.getReason().name(),
+                        order.getHold().name(),
+                        order.getCharge().name(),
+                        order.getReplays() + "/" + order.getHistoryCount(),
+                        calls.getOrDefault(order.getId(), List.of()).toString())
+                .toLowerCase(Locale.ROOT);
+    }
+
+    private Order start(String key, Map<String, Optional<HttpClient.Result>> trouble) {
+        Order order = place(key).getOrder();
+        troubles.put(order.getId(), trouble);
+        node.run(MOMENT);
+        return order;
+    }
+
+    private Reply place(String key) {
+        return node.ask(Request.newBuilder()
+                .setPlace(PlaceOrder.newBuilder()
+                        .setCustomer(key.startsWith(POISONED) ? POISONED : "ada")
+                        .setIdempotencyKey(key)
+                        .setPaymentToken("tok_1")
+                        .setBasket(BASKET)));
+    }
+
+    private void startJob(String id, String service) {
+        node.ask(Request.newBuilder()
+                .setStartJob(StartJob.newBuilder()
+                        .setId(id)
+                        .setVerb(Verb.REPLAY)
+                        .setFilter(DeadLetterFilter.newBuilder().setService(service))));
+    }
+
+    private HttpClient.Result provider(HttpRequest request) {
+        if (request.method().equals("GET")) {
+            return json(200, "{}");
+        }
+        String operation = request.path().substring("/v1/".length());
+        JsonNode body = JsonMapper.shared().readTree(request.body());
+        String order = body.get("order").asString();
+        calls.computeIfAbsent(order, _ -> new ArrayList<>()).add(operation + check(order, operation, body));
+        Optional<HttpClient.Result> trouble =
+                troubles.getOrDefault(order, Map.of()).get(operation);
+        if (trouble != null) {
+            return trouble.orElse(null);
+        }
+        if (!operation.equals("lookup")) {
+            return verdict(YES.get(operation));
+        }
+        // Every call that was in doubt turns out to have executed.
+        String key = body.get("close").asString();
+        return json(200, "{'verdicts': [{'key': '%s', 'result': %s}]}".formatted(key, YES.get(key.split("-", -1)[1])));
+    }
+
+    /** Nothing, or the body of a call that doesn't say what was ordered or name the call that it follows. */
+    private static String check(String order, String operation, JsonNode body) {
+        List<String> wanted = switch (operation) {
+            case "authorize" -> List.of("3998", "EUR", "tok_1");
+            case "capture" -> List.of("3998", "EUR", order + "-authorize-");
+            case "void" -> List.of(order + "-authorize-");
+            case "reserve" -> List.of("TEA");
+            case "release" -> List.of(order + "-reserve-");
+            case "book" -> List.of("TEA", "Zoë", "Cork");
+            default -> List.of();
+        };
+        return wanted.stream().allMatch(body.toString()::contains) ? "" : body.toString();
+    }
+
+    private static HttpResponse verdict(String result) {
+        return json(200, "{'result': " + result + "}");
+    }
+
+    private static HttpResponse json(int status, String body) {
+        return HttpResponse.of(
+                status, "application/json", body.replace('\'', '"').getBytes(UTF_8));
+    }
+}
