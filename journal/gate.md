@@ -43,7 +43,7 @@ The worst of five seeds, refusing or hanging. Times are for the last node's `aut
 The last two miss 1%. Twelve nodes that each probe every 2 s already make 2% of 300 orders/s. The gate keeps the quick
 return and pays under a probe a second for each node, which the provider's operations share. "Up after" was 3.5 s until any
 answered probe hurried the others: `void`, with too few calls to count as down, had been taking the good news and keeping
-it. While chasing that, the test's check at 2 s was changed from `authorize` to any operation.
+it. The test's check at 2 s was widened to any operation during that search, and put back after it.
 
 ## Finding the capacity
 

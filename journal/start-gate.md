@@ -25,12 +25,12 @@ that somebody can be elected.
 | The whole rule | 3, 1 | Holds in all 22 million states |
 | The whole rule | 3, 2 | Stopped unfinished at 183 million states, with no violation |
 
-## What changed from the design
+## What changed from the first rule
 
-- **The floor can go down.** As designed, a replica kept the highest position that it was told. That may be an uncommitted entry
+- **The floor can go down.** At first a replica kept the highest position that it was told. That may be an uncommitted entry
   on one peer. If the peer then loses its disk the entry exists nowhere, and the replica with the best log may never stand. Now
   a replica below its floor keeps asking and takes each peer's lowest answer. Any one answer covers all that it forgot.
-- **Tickets, not connections.** The design had peers drop the asker's older connections, but our network promises no order.
+- **Tickets, not connections.** The first rule had peers drop the asker's older connections, but our network promises no order.
   Lives can't be numbered either, since the counter would be on the lost disk. So a peer answers each new life with a random
   ticket and hears only messages that show it.
 - **No rejoining blank.** A leader that believes a follower holds more than it does lowers its match index, which is always safe.

@@ -14,7 +14,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
-/** Places and reads orders through one node, as the contract tells a storefront to. */
+/** Places and reads orders through one node, as docs/api.md tells a storefront to. */
 final class Storefront {
     /** An order of two units of one SKU. */
     record Basket(String sku, String paymentToken, String postalCode) {

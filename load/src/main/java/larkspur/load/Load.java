@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a workload against a cluster, for the command and for programs that run one in their own process. */
 public final class Load {
-    /** The contract lets a load hold writes for 5 ms to share packets. The pacer takes the other one. */
+    /** Writes are held for up to 5 ms to share packets, as by a proxy. The pacer takes the other one. */
     private static final Duration FLUSH_GAP = Duration.ofMillis(4);
 
     private static final int REQUESTS_A_SECOND_A_LOOP = 15_000;

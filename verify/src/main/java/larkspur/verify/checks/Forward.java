@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * P6: no answer shows an earlier state than one that was given before it was asked. Between answers that overlap in time,
- * the version says which state is later, and a step back then breaks the contract instead.
+ * the version says which state is later, and a step back then breaks the API's rules instead.
  */
 final class Forward {
     private static final Comparator<Sighting> PROGRESS = Comparator.<Sighting>comparingInt(

@@ -37,7 +37,7 @@ public record Sighting(SeenOrder order, Exchange via) {
                 : isFinal() && order.getHold().equals("none");
     }
 
-    /** How many steps it has behind it; -1 for a step that the contract doesn't have. */
+    /** How many steps it has behind it; -1 for a step that the API doesn't have. */
     public int stepsDone() {
         return STEPS.indexOf(order.getStep());
     }
