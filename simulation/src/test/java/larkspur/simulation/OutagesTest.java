@@ -35,7 +35,7 @@ class OutagesTest {
                     .extracting(SeenOrder::getAttempt)
                     .contains(1, 2, 3, 4, 5, 6, 7);
             sale.sellUntil(125);
-            sale.settled();
+            sale.drain();
 
             assertAllAcceptedInTime(sale);
             JsonNode stats = sale.paymentStats();
@@ -64,7 +64,7 @@ class OutagesTest {
             while (second < 400 && sale.backlog().get("moving").asInt() > 3 * rate) {
                 sale.sellUntil(second += 2);
             }
-            sale.settled();
+            sale.drain();
 
             assertAllAcceptedInTime(sale);
             assertThat(sale.paymentStats().get("collapses").asInt()).isZero();
@@ -83,7 +83,7 @@ class OutagesTest {
     /** An order that is accepted up to 4 s before a fault may still meet it, and one soon after it waits for the probes. */
     @Test
     void partialTroubleDelaysOnlyTheOrdersThatItTouches() {
-        Sale.run(3, 45, sale -> {
+        Sale.run(3, 60, sale -> {
             sale.follow("partial-trouble", 200);
             sale.sellUntil(180);
             List<Order> orders = sale.settled();

@@ -25,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class Sale {
     private static final Set<String> FORWARD = Set.of("authorize", "reserve", "book");
     private static final int CUSTOMERS = 2000;
+    private static final int BURSTS_A_SECOND = 20;
 
     /** A line of a ledger. One that was never answered was held for no time. */
     record Call(String order, String operation, String result, String token, double at, double held) {}
@@ -94,14 +95,13 @@ final class Sale {
         }
     }
 
-    /** One order in twenty has a flaky card, and two in twenty-five are declined. */
+    /** Orders come in small bursts, which share their ticks. The rate must be a multiple of their number. */
     void sellUntil(int second) {
         while (since(world.story.micros()) < second) {
-            Exchange.Builder order = world.shoppers.newOrder(dice.pick(customers));
-            String prefix = dice.chance(0.05) ? "tok_flaky" : dice.chance(0.08) ? "tok_decline" : "";
-            order.getPlaceBuilder().setPaymentToken(prefix + order.getPlace().getPaymentToken());
-            world.clients.shop(order, _ -> {});
-            world.simulation.runFor(Duration.ofSeconds(1).dividedBy(rate));
+            for (int i = 0; i < rate / BURSTS_A_SECOND; i++) {
+                placeOrder();
+            }
+            world.simulation.runFor(Duration.ofSeconds(1).dividedBy(BURSTS_A_SECOND));
         }
     }
 
@@ -149,11 +149,15 @@ final class Sale {
         return orders;
     }
 
-    /** Waits for every order to become final. */
-    List<Order> settled() {
+    void drain() {
         for (int waited = 0; backlog().get("moving").asInt() > 0 && waited < 120; waited++) {
             idle(1);
         }
+    }
+
+    /** Waits for every order to become final. */
+    List<Order> settled() {
+        drain();
         Map<String, List<Call>> calls = Stream.of(Provider.values())
                 .flatMap(provider -> ledger(provider).stream())
                 .filter(call -> FORWARD.contains(call.operation()))
@@ -170,6 +174,13 @@ final class Sale {
                     return new Order(own.getFirst().token(), acceptedAt, finalAt, finalAt - acceptedAt - held);
                 })
                 .toList();
+    }
+
+    private void placeOrder() {
+        Exchange.Builder order = world.shoppers.newOrder(dice.pick(customers));
+        String prefix = dice.chance(0.05) ? "tok_flaky" : dice.chance(0.08) ? "tok_decline" : "";
+        order.getPlaceBuilder().setPaymentToken(prefix + order.getPlace().getPaymentToken());
+        world.clients.shop(order, _ -> {});
     }
 
     private void list(String customer, Consumer<List<SeenOrder>> then) {
