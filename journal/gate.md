@@ -93,3 +93,5 @@ A permit and its finish take about 60 ns together, without the clock, in a plain
 - One of 48 bursts collapsed its provider: 12 nodes whose every call needed a look-up, against a one-second bucket of
   1,000. A further cut after a tenth of a second of heavy loss did not prevent it, and was dropped.
 - Of four seeds, one fails a test: a node sat out one of a flapping provider's 2 s up.
+
+[outage-runs.md](outage-runs.md) explains that one, and has what changed when the gate met the real pipeline.

@@ -1,0 +1,91 @@
+# Running the outages
+
+The gate had only met a model. These are its first runs against the real pipeline, in the simulation and on real processes.
+[docs/outage-results.md](../docs/outage-results.md) has the figures that stand, and describes the crowded machine.
+
+## Back-off alone
+
+`fragile-return` at 1,000 orders/s on three nodes, with [the gate patched out](../experiments/gate/README.md). The run with the
+gate is in the results; it made 643 calls in the outage.
+
+| Calls in the outage | Busiest 3 s after it | Collapses in 180 s | Capacity used | Backlog when the sale ended |
+|---|---|---|---|---|
+| 543,308, six for each order | 4.6 times the capacity | 9 | 13% | 213,000 and rising |
+
+`verify` failed P21 and nothing else. The model had predicted 14%.
+
+## The backlog stampeded the pipeline itself
+
+The gate protects the provider. The first run, whose provider had no limit, showed that nothing protected the node: the backlog
+left as fast as it could, the answers saturated the loop, and shoppers were told `overloaded`.
+
+`CatchUp` now paces a store's queues by how late the loop's timers run. Side by side, three nodes each, 3,000 orders/s and 30 s of
+refusals:
+
+| | `overloaded` answers | Orders never decided | Accept p99 in the drain (worst second) | Drain |
+|---|---|---|---|---|
+| Unpaced | 48,628 | 111 | 709 ms (8,454) | 56 s |
+| Paced | 0 | 0 | 132 ms (553) | 75 s |
+
+That first version always started at least as many calls as arrived, so that a queue could never grow on its account. **The
+full-size refusing run showed that this was wrong.** Six nodes that had just carried 8,000 new orders a second settled only 5,500
+old ones, probably because their rows were on disk, and the floor pushed them over: 310,552 `overloaded` answers, 3,618 orders never decided, and
+an accept p99 of 7 s in the worst minute. A test run on the same cores made it worse. Now a loop that is over 15 ms late starts
+fewer calls than arrive. The hanging run had that rule, but also two more nodes and half the sale, so it doesn't show that the
+rule is enough. Only a unit test's model does.
+
+The gains were set on that model, where a call's cost comes a second after it starts. With a sharp knee in the lateness, the
+first ones oscillated and used half of the node. They were lowered, the model's idle lateness was raised from 0.5 ms to the
+measured 1.5 ms, and the test asks for 60% of the node where its first draft asked for 75%.
+
+## A slow provider was taken for a dead one
+
+In the simulation, a few orders waited 1.2 s just after payment *stopped* being slow. The first guesses, a false silence and the
+new pacing, were wrong. A trace showed that `capture` had been silent for nearly all of the slow period, although every call
+was answered. With 2.5 s on each answer, 16 more probes were overdue before one came back, so no answer could end the silence.
+The model had missed it because it stretched latencies, which leaves some quick answers, where the simulator adds a delay.
+
+With a delay in the model, the longest wait from 25 to 35 s after it began, over five seeds:
+
+| | Before | Once an answered probe ends the silence |
+|---|---|---|
+| 3 nodes, 3,000/s | 17.8 s in one seed | 66 ms |
+| 12 nodes, 25,000/s | 25 to 32 s in three seeds | 123 ms |
+| 12 nodes, 3,000/s, slow on returning from an outage | 48 to 53 s in all five | 85 ms |
+
+## One node took everything
+
+At 40 orders/s and a capacity of 120, one simulated run used 23% of the spare capacity for 10 s. In the model, one node had 140
+calls a second and the others 1 to 5, and when its backlog ended they needed 5 s to climb. A node that slow often has a second
+without a 429, and its rate then only crept. It now keeps gaining as the others do.
+
+| Worst 10 s of a drain, 100 seeds | Lowest use of the capacity |
+|---|---|
+| Before | 69% |
+| Random gaps between calls, in case the cause was their phase | 69% to 70% |
+| **Gaining also in a second without a 429** | 81% |
+| Both | 70%, though fewer seeds dipped |
+
+At 300 orders/s the chosen law never dipped below 97%. The dips at low rates remain, so the test judges the whole drain, as the
+goal does, and not each 10 s as its first draft did.
+
+## Two doubts about the gate's tests
+
+- **The check 2 s after a return** had been widened from `authorize` to any operation. The test was right and the gate has since been
+  mended: the first form held in each of 180 runs, and is back.
+- **The flapping test** fails with seed 2, and in 1 of 300 runs. Two probes were sent in the 2 s that the provider was up, and they
+  drew latencies of over 2 s and of 1 s, each about one in a hundred. No gate can open before an answer, and more probes would cost
+  calls in every outage. So the test claims always what is only nearly always so. Neither was changed.
+
+## Left open
+
+- The simulated outage first ran at 200 orders/s, and made 183 calls where 1% is 180. About 80 are probes, whatever the rate, so it
+  now runs at 300. The 1% can't be kept by a node that takes under about 200 orders/s.
+- In both large runs shard 0 finished last, alone, and left the provider idle. The likely cause is the measuring: after the offer,
+  `load` polls the first partition's orders, which are all in shard 0, and the node puts those reads first. A sale that outlasts
+  the drain would avoid that.
+- About every 30 s of the large drain, CPU rose on all nodes together and accepts took 300 to 800 ms. That is the period of
+  checkpoints, which all nodes began at the same moment. It was not profiled.
+- For 15 s of the refusing run's drain, almost nothing settled though the nodes were idle. The cause was not found.
+- In the partial run, orders accepted over 10 s after any fault had a settling p99 of 5 s. Those that don't need the warehouse had
+  105 ms, so these are probably the last 7 s of its backlog.
