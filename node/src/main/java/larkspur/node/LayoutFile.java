@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
@@ -8,22 +9,41 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32;
 
-/** Ties a data folder to a node's place in its cluster. Under another layout, stored orders would be looked for elsewhere. */
+/**
+ * Ties a data folder to one node of one cluster. Under another layout, stored orders would be looked for elsewhere, and another
+ * cluster's log could win an election.
+ */
 final class LayoutFile {
     private LayoutFile() {}
 
-    static void check(Path dataDir, String layout) throws IOException {
-        Path file = Files.createDirectories(dataDir).resolve("layout");
-        if (!Files.exists(file)) {
-            Path draft =
-                    Files.writeString(dataDir.resolve("layout.new"), layout + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(draft, file, ATOMIC_MOVE);
-        }
-        String stored = Files.readString(file).strip();
+    static void check(Path dataDir, String layout, String clusterSecret) throws IOException {
+        String stored = remembered(dataDir, "layout", layout);
         if (!stored.equals(layout)) {
             throw new IOException("%s belongs to '%s', but --id, --nodes, --shards and --service-nodes describe '%s'"
                     .formatted(dataDir, stored, layout));
         }
+        // Enough to tell clusters apart, and too little to find the secret by.
+        CRC32 mark = new CRC32();
+        mark.update(clusterSecret.getBytes(UTF_8));
+        String cluster = "1 " + Long.toHexString(mark.getValue());
+        if (!remembered(dataDir, "cluster", cluster).equals(cluster)) {
+            throw new IOException(
+                    ("%s belongs to a cluster with another --cluster-secret. If it is this cluster's and you"
+                                    + " have changed the secret, delete the file 'cluster' in it")
+                            .formatted(dataDir));
+        }
+    }
+
+    /** What the file says, which is the given text if there was no such file. */
+    private static String remembered(Path dataDir, String name, String text) throws IOException {
+        Path file = Files.createDirectories(dataDir).resolve(name);
+        if (!Files.exists(file)) {
+            Path draft =
+                    Files.writeString(dataDir.resolve(name + ".new"), text + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
+            Files.move(draft, file, ATOMIC_MOVE);
+        }
+        return Files.readString(file).strip();
     }
 }

@@ -42,7 +42,7 @@ final class NodeProcess {
     /** Returns only by throwing. On SIGTERM it hands its leaderships on; it has nothing to save. */
     static void run(NodeSettings settings) throws IOException, InterruptedException {
         String layout = Node.placement(settings).fingerprint();
-        LayoutFile.check(settings.dataDir(), "node " + settings.id() + " in " + layout);
+        LayoutFile.check(settings.dataDir(), "node " + settings.id() + " in " + layout, settings.clusterSecret());
         NettyLoop loop = new NettyLoop("loop");
         InetSocketAddress peerAddress = new InetSocketAddress(
                 settings.listen(), settings.peers().get(settings.id()).getPort());

@@ -1,0 +1,28 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LayoutFileTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFolderServesOnlyItsOwnNodeOfItsOwnCluster() throws IOException {
+        LayoutFile.check(folder, "node 0", "secret");
+        assertThatThrownBy(() -> LayoutFile.check(folder, "node 1", "secret"))
+                .hasMessageContaining("belongs to 'node 0'");
+        assertThatThrownBy(() -> LayoutFile.check(folder, "node 0", "other"))
+                .hasMessageContaining("another --cluster-secret");
+        assertThatCode(() -> LayoutFile.check(folder, "node 0", "secret")).doesNotThrowAnyException();
+
+        Files.delete(folder.resolve("cluster"));
+        assertThatCode(() -> LayoutFile.check(folder, "node 0", "other")).doesNotThrowAnyException();
+    }
+}
