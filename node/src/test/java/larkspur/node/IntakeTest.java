@@ -195,6 +195,25 @@ class IntakeTest {
     }
 
     @Test
+    void theTimeThatAnOutageTookToNoticeCountsOnlyForOrdersThatWaitedThroughIt() {
+        Order early = bench.place("early");
+        bench.wallMillis += 3300;
+        Order late = bench.place("late");
+        OutageClock.Builder noticed =
+                OutageClock.newBuilder().setDown(true).setChanges(1).setUnnoticedMillis(3300);
+        bench.payment
+                .caller()
+                .onOutage(
+                        bench.payment,
+                        noticed.setNoticedAt(bench.wallMillis)
+                                .setOrigin(bench.wallMillis)
+                                .build());
+        bench.deliverAll();
+        assertThat(bench.read(early).getAttempt()).isEqualTo(3);
+        assertThat(bench.read(late).getAttempt()).isOne();
+    }
+
+    @Test
     void stuckOrdersKeepTheShopShutOnlyWhileTheirProviderIsDown() {
         outage(true, 0, 1);
         List<Order> orders = stuckOrders(10);

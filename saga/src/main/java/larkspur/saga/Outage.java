@@ -64,7 +64,9 @@ final class Outage {
         OutageClock.Builder next = clock.toBuilder().setDown(down).setDownMillis(downMillis);
         if (down && !clock.getDown()) {
             next.setUnnoticedMillis(
-                    clock.getUnnoticedMillis() + circuit.heldFor().toMillis());
+                            clock.getUnnoticedMillis() + circuit.heldFor().toMillis())
+                    .setNoticedAt(Math.max(
+                            clock.getNoticedAt(), reign.world().wallClock().millis()));
         }
         if (down != clock.getDown() || !originSet) {
             next.setChanges(clock.getChanges() + 1)

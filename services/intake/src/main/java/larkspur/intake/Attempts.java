@@ -61,14 +61,17 @@ final class Attempts {
         OutageClock clock = clock(tx, row.getStep());
         OrderRow.Open open = row.getOpen();
         Backoff backoff = Backoff.of(ref.key());
-        long failing = open.getFailingMillis() + clock.getDownMillis() - open.getOutageMillis();
+        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
+        // here for.
+        long unnoticed = Math.min(
+                clock.getUnnoticedMillis() - open.getOutageUnnoticedMillis(),
+                Math.max(0, clock.getNoticedAt() - open.getCountedAt()));
+        long failing = open.getFailingMillis() + unnoticed + clock.getDownMillis() - open.getOutageMillis();
         long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(open.getFailingMillis());
         row.setVersion(row.getVersion() + rounds + clock.getChanges() - open.getOutageChanges())
                 .setReason(Steps.unavailable(row.getStep()))
-                .setOpen(open.toBuilder()
+                .setOpen(countedNow(tx, open, clock)
                         .setFailingMillis(failing)
-                        .setOutageMillis(clock.getDownMillis())
-                        .setOutageChanges(clock.getChanges())
                         .setNextAttemptAt(
                                 clock.getDown()
                                         ? clock.getOrigin()
@@ -82,17 +85,16 @@ final class Attempts {
     static void restart(Transaction tx, OrderRow.Builder row) {
         OutageClock clock = clock(tx, row.getStep());
         row.clearReason()
-                .setOpen(row.getOpen().toBuilder()
+                .setOpen(countedNow(tx, row.getOpen(), clock)
                         .clearFailingMillis()
-                        .clearNextAttemptAt()
-                        .setOutageMillis(clock.getDownMillis())
-                        .setOutageChanges(clock.getChanges()));
+                        .clearNextAttemptAt());
     }
 
     /** The order's own call has failed. */
-    static void delay(OrderRow.Builder row, StepDelayed delay) {
+    static void delay(Transaction tx, OrderRow.Builder row, StepDelayed delay) {
         row.setReason(Steps.unavailable(row.getStep()))
                 .setOpen(row.getOpen().toBuilder()
+                        .setCountedAt(tx.wallMillis())
                         .setFailingMillis(Math.max(row.getOpen().getFailingMillis(), delay.getFailingMillis()))
                         .setNextAttemptAt(delay.getNextAttemptAt()));
     }
@@ -105,6 +107,14 @@ final class Attempts {
 
     static boolean isMoving(OrderRowOrBuilder row) {
         return row.getStatus() == Status.PENDING || row.getStatus() == Status.REPLAYING;
+    }
+
+    private static OrderRow.Open.Builder countedNow(Transaction tx, OrderRow.Open open, OutageClock clock) {
+        return open.toBuilder()
+                .setOutageMillis(clock.getDownMillis())
+                .setOutageUnnoticedMillis(clock.getUnnoticedMillis())
+                .setOutageChanges(clock.getChanges())
+                .setCountedAt(tx.wallMillis());
     }
 
     private static boolean isBehind(Transaction tx, OrderRowOrBuilder row) {

@@ -197,7 +197,7 @@ final class Progress {
                 && delay.getStepValue() >= order.row().getStepValue()) {
             order.change(row -> {
                 reach(order, row, delay.getStep());
-                Attempts.delay(row, delay);
+                Attempts.delay(order.tx(), row, delay);
             });
         }
     }
