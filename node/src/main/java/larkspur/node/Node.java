@@ -42,7 +42,12 @@ public final class Node {
 
         RingPlacement placement = placement(settings);
         DiskWatch disks = new DiskWatch(world, placement, strain.shortOfDisk());
-        Intake intake = new Intake(settings.backlogLimit(), settings.shards(), settings.keyWindow(), disks::isShort);
+        Intake intake = new Intake(
+                settings.backlogLimit(),
+                settings.shards(),
+                settings.keyWindow(),
+                settings.retryBudget(),
+                disks::isShort);
         Caller payment = new StepService(new Payment());
         if (settings.poisonCustomer().isPresent()) {
             payment = new PoisonDrill(payment, settings.poisonCustomer().get());

@@ -7,12 +7,14 @@ import static larkspur.intake.v1.HistoryEntry.Outcome.RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.Intake;
@@ -225,7 +227,7 @@ class IntakeTest {
 
     @Test
     void theShardsSharesAddUpToTheLimit() {
-        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW, _ -> false);
+        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW, RulesBench.RETRY_BUDGET, _ -> false);
         Request read = Request.newBuilder().setReadBacklog(true).build();
         List<Long> shares = new ArrayList<>();
         for (bench.shard = 0; bench.shard < 3; bench.shard++) {
@@ -253,17 +255,17 @@ class IntakeTest {
         Request.Builder start =
                 Request.newBuilder().setStartJob(StartJob.newBuilder().setId("j"));
         bench.ask(start);
-        bench.intakeRules.upkeep(bench.intake);
-        assertThat(bench.intakeRules.upkeep(bench.intake)).isFalse();
+        bench.upkeep();
+        assertThat(bench.upkeep()).isFalse();
         assertThat(bench.ask(start).getJobs().getJobs(0))
                 .extracting(Job::getMatched, Job::getDone)
                 .containsExactly(9L, 5L);
 
         bench.payment.answer("declined");
-        bench.intakeRules.upkeep(bench.intake);
+        bench.upkeep();
         bench.ask(Request.newBuilder().setStopJob("j"));
         bench.payment.answer("declined");
-        bench.intakeRules.upkeep(bench.intake);
+        bench.upkeep();
         assertThat(bench.ask(start).getJobs().getJobs(0))
                 .extracting(Job::getState, Job::getDone)
                 .containsExactly(Job.State.STOPPED, 6L);
@@ -280,10 +282,38 @@ class IntakeTest {
         Request.Builder start =
                 Request.newBuilder().setStartJob(StartJob.newBuilder().setId("j"));
         bench.ask(start);
-        bench.intakeRules.upkeep(bench.intake);
+        bench.upkeep();
         assertThat(bench.ask(start).getJobs().getJobs(0))
                 .extracting(Job::getState, Job::getDone)
                 .containsExactly(Job.State.FINISHED, 5L);
+    }
+
+    @Test
+    void aJobRefusesAnOrderWhoseRuleThrowsAndGoesOn() {
+        List<Order> orders = new ArrayList<>(stuckOrders(5));
+        Order damaged = orders.remove(2);
+        ByteString key = OrderRef.parse("ada", damaged.getId()).orElseThrow().key();
+        bench.intake.rows.put(ByteString.copyFromUtf8("o").concat(key), ByteString.copyFromUtf8("not a row"));
+
+        assertThat(runJob(Verb.REPLAY))
+                .extracting(Job::getState, Job::getDone, Job::getRefused)
+                .containsExactly(Job.State.FINISHED, 4L, 1L);
+        assertThat(orders).map(order -> bench.read(order).getReplays()).containsExactly(1, 1, 1, 1);
+        assertThat(bench.payment.calls).hasSize(4);
+    }
+
+    @Test
+    void aJobCountsBothLettersOfAnOrderAsDone() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.abandon(false);
+        bench.intake.park(Envelope.newBuilder()
+                .setSubject(OrderRef.parse("ada", order.getId()).orElseThrow().key())
+                .build());
+
+        assertThat(runJob(Verb.CANCEL))
+                .extracting(Job::getMatched, Job::getDone, Job::getRefused)
+                .containsExactly(2L, 2L, 0L);
     }
 
     @Test
@@ -343,6 +373,20 @@ class IntakeTest {
     }
 
     @Test
+    void aReplayNeedsAHoldThatOutlastsBothWarehouseBudgetsByAnHour() {
+        Order order = bench.place("key");
+        long margin = RulesBench.RETRY_BUDGET.multipliedBy(2).plusHours(1).toMillis();
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + margin));
+        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
+        bench.stock.abandon(false);
+        assertThat(bench.ask(replay).getOrder().getStatus()).isEqualTo(Status.REPLAYING);
+
+        bench.stock.abandon(false);
+        bench.wallMillis++;
+        assertThat(bench.ask(replay).getRefusal()).isEqualTo(Refusal.HOLD_EXPIRED);
+    }
+
+    @Test
     void manyReplaysLeaveAShortHistory() {
         Order order = stuckOrders(1).getFirst();
         for (int i = 0; i < 50; i++) {
@@ -364,6 +408,16 @@ class IntakeTest {
         return orders;
     }
 
+    private Job runJob(Verb verb) {
+        Request.Builder start = Request.newBuilder()
+                .setStartJob(StartJob.newBuilder().setId("j").setVerb(verb));
+        bench.ask(start);
+        for (int step = 0; step < 10; step++) {
+            bench.upkeep();
+        }
+        return bench.ask(start).getJobs().getJobs(0);
+    }
+
     private void outage(boolean down, long downMillis, long changes) {
         OutageClock.Builder clock =
                 OutageClock.newBuilder().setDown(down).setDownMillis(downMillis).setChanges(changes);
@@ -375,7 +429,7 @@ class IntakeTest {
 
     private void passWindow() {
         bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis();
-        bench.intakeRules.upkeep(bench.intake);
+        bench.upkeep();
     }
 
     private Reply list(String cursor) {

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -28,6 +29,7 @@ import larkspur.rules.Bytes;
 import larkspur.rules.Caller;
 import larkspur.rules.Service;
 import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
@@ -38,6 +40,7 @@ import larkspur.stock.Stock;
 /** The four services' rules with no runtime: a test decides which event is delivered next and how each call ends. */
 final class RulesBench {
     static final Duration KEY_WINDOW = Duration.ofHours(24);
+    static final Duration RETRY_BUDGET = Duration.ofHours(3);
 
     final Random random;
     final Intake intakeRules;
@@ -54,13 +57,29 @@ final class RulesBench {
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
-        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk);
+        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, RETRY_BUDGET, _ -> shortOfDisk);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }
 
     Reply ask(Request.Builder request) {
         return intakeRules.answer(intake, request.build());
+    }
+
+    /** A piece that meets an unreadable row is undone: its rows, and the events that it sent. */
+    boolean upkeep() {
+        return intakeRules.upkeep(piece -> {
+            deliverAll();
+            var before = new TreeMap<>(intake.rows);
+            try {
+                return Optional.of(piece.test(intake));
+            } catch (UnreadableException _) {
+                intake.rows.clear();
+                intake.rows.putAll(before);
+                places.forEach(place -> place.inbox.clear());
+                return Optional.empty();
+            }
+        });
     }
 
     Reply place(String customer, String key, String token) {

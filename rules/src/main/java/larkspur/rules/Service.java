@@ -27,8 +27,12 @@ public interface Service {
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Envelope event, String error);
 
-    /** Does a bounded piece of background work, several times a second. Returns true to be called again sooner. */
-    default boolean upkeep(Transaction tx) {
+    /**
+     * Does a bounded amount of background work, several times a second. Whatever may throw belongs inside a piece.
+     *
+     * @return true to be called again sooner
+     */
+    default boolean upkeep(Transactions store) {
         return false;
     }
 }

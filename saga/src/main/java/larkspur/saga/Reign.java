@@ -2,11 +2,14 @@ package larkspur.saga;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.rules.Rows;
 import larkspur.rules.Service;
+import larkspur.rules.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,13 +103,18 @@ final class Reign implements Store.Leader {
         }
         clock.saveAfter(CLOCK_AGE_WHEN_IDLE);
         outbox.upkeep();
-        boolean[] busy = {false};
+        boolean busy = false;
         if (store.uncommittedBytes() < CONGESTED_BYTES) {
-            attempt(tx -> busy[0] = service.upkeep(tx));
-            busy[0] |= inbox.retryFailed();
-            busy[0] |= dispatcher != null && dispatcher.upkeep();
+            busy = service.upkeep(this::attemptPiece);
+            busy |= inbox.retryFailed();
+            busy |= dispatcher != null && dispatcher.upkeep();
         }
-        world.loop().schedule(busy[0] ? BUSY_UPKEEP_PERIOD : Saga.UPKEEP_PERIOD, this::upkeep);
+        world.loop().schedule(busy ? BUSY_UPKEEP_PERIOD : Saga.UPKEEP_PERIOD, this::upkeep);
+    }
+
+    private Optional<Boolean> attemptPiece(Predicate<Transaction> piece) {
+        boolean[] result = {false};
+        return attempt(tx -> result[0] = piece.test(tx)) == null ? Optional.of(result[0]) : Optional.empty();
     }
 
     boolean isCurrent() {

@@ -15,6 +15,7 @@ import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
+import larkspur.rules.Transactions;
 
 /**
  * A shard's part of replaying or cancelling many orders. A job's cursor commits with the orders that it has passed, so any
@@ -30,9 +31,16 @@ final class BulkJobs {
     private static final int ORDERS_AT_A_TIME = 16;
 
     private final Backlogs backlogs;
+    private final Interventions interventions;
 
-    BulkJobs(Backlogs backlogs) {
+    BulkJobs(Backlogs backlogs, Interventions interventions) {
         this.backlogs = backlogs;
+        this.interventions = interventions;
+    }
+
+    /** What a job does with a letter, and how it counts that. */
+    private interface Treatment {
+        void apply(Transaction tx, Job.Builder job, DeadLetters.Filed letter);
     }
 
     static Reply.Builder start(Transaction tx, StartJob spec) {
@@ -80,8 +88,18 @@ final class BulkJobs {
                 : Reply.newBuilder().setJobs(Jobs.newBuilder().addAllJobs(jobs));
     }
 
-    /** Takes the oldest job that has room a little further. Returns whether there was one. */
-    boolean advance(Transaction tx) {
+    /**
+     * Takes the oldest job that has room a little further. Returns whether there was one. An order whose rule throws undoes its
+     * whole step, so the job then goes one at a time, and refuses that order without reading it.
+     */
+    boolean advance(Transactions store) {
+        return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, this::take))
+                .or(() -> store.attempt(tx -> advance(tx, 1, this::take)))
+                .or(() -> store.attempt(tx -> advance(tx, 1, (_, job, _) -> refuse(job))))
+                .orElse(false);
+    }
+
+    private boolean advance(Transaction tx, int most, Treatment treatment) {
         JobBook book = book(tx);
         for (int index = 0; index < book.getEntriesCount(); index++) {
             JobBook.Entry entry = book.getEntries(index);
@@ -89,7 +107,7 @@ final class BulkJobs {
                     ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb())
                     : 0;
             if (room > 0) {
-                JobBook.Entry next = advance(tx, entry, (int) Math.min(room, ORDERS_AT_A_TIME));
+                JobBook.Entry next = advance(tx, entry, (int) Math.min(room, most), treatment);
                 BOOK.put(
                         tx,
                         ByteString.EMPTY,
@@ -100,18 +118,13 @@ final class BulkJobs {
         return false;
     }
 
-    private static JobBook.Entry advance(Transaction tx, JobBook.Entry entry, int limit) {
+    private static JobBook.Entry advance(Transaction tx, JobBook.Entry entry, int limit, Treatment treatment) {
         JobBook.Entry.Builder next = entry.toBuilder();
         Job.Builder job = next.getJobBuilder();
         // One more than it may take, so that a job which takes its last order needs no further room to find that out.
         List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
         for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
-            if (Interventions.apply(job.getSpec().getVerb(), StoredOrder.get(tx, letter.order()))
-                    .isEmpty()) {
-                job.setDone(job.getDone() + 1);
-            } else {
-                job.setRefused(job.getRefused() + 1);
-            }
+            treatment.apply(tx, job, letter);
             next.setCursor(Bytes.next(letter.key()));
         }
         // Letters that were parked after the start and lie ahead of the cursor are taken too.
@@ -120,6 +133,24 @@ final class BulkJobs {
             job.setState(Job.State.FINISHED);
         }
         return next.build();
+    }
+
+    /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
+    private void take(Transaction tx, Job.Builder job, DeadLetters.Filed letter) {
+        StoredOrder order = StoredOrder.get(tx, letter.order());
+        int letters = DeadLetters.keysOf(order, job.getSpec().getFilter()).size();
+        if (letters == 0) {
+            return;
+        }
+        if (interventions.apply(job.getSpec().getVerb(), order).isEmpty()) {
+            job.setDone(job.getDone() + letters);
+        } else {
+            refuse(job);
+        }
+    }
+
+    private static void refuse(Job.Builder job) {
+        job.setRefused(job.getRefused() + 1);
     }
 
     private static boolean isRunning(JobBook.Entry entry) {

@@ -104,9 +104,7 @@ final class DeadLetters {
         DeadLetterPage.Builder page = DeadLetterPage.newBuilder();
         if (request.hasOrder()) {
             StoredOrder.find(tx, request.getOrder())
-                    .ifPresent(order -> order.row().getLettersList().stream()
-                            .filter(letter -> matches(request.getFilter(), causeOf(letter)))
-                            .map(letter -> keyOf(order, letter))
+                    .ifPresent(order -> keysOf(order, request.getFilter())
                             .forEach(key -> page.addDeadLetters(new Filed(key, LETTERS.getOrEmpty(tx, key)).view())));
             return page;
         }
@@ -118,6 +116,13 @@ final class DeadLetters {
             }
         }
         return page;
+    }
+
+    static List<ByteString> keysOf(StoredOrder order, DeadLetterFilter filter) {
+        return order.row().getLettersList().stream()
+                .filter(letter -> matches(filter, causeOf(letter)))
+                .map(letter -> keyOf(order, letter))
+                .toList();
     }
 
     static Causes.Builder causes(Transaction tx, DeadLetterFilter filter) {

@@ -13,6 +13,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.rules.Answerer;
 import larkspur.rules.Transaction;
+import larkspur.rules.Transactions;
 import larkspur.rules.v1.Envelope;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
@@ -22,6 +23,7 @@ public final class Intake implements Answerer<Request, Reply> {
     private final Progress progress = new Progress();
     private final Backlogs backlogs;
     private final Storefront storefront;
+    private final Interventions interventions;
     private final BulkJobs jobs;
     private final Duration keyWindow;
 
@@ -30,12 +32,14 @@ public final class Intake implements Answerer<Request, Reply> {
      *
      * @param backlogLimit the cluster's, which the shards divide among them
      * @param keyWindow how long after an order is final its key is remembered, at least
+     * @param retryBudget how long each step may fail before its order is stuck
      * @param shortOfDisk whether a shard must take no more orders
      */
-    public Intake(long backlogLimit, int shards, Duration keyWindow, IntPredicate shortOfDisk) {
+    public Intake(long backlogLimit, int shards, Duration keyWindow, Duration retryBudget, IntPredicate shortOfDisk) {
         this.backlogs = new Backlogs(backlogLimit, shards);
         this.storefront = new Storefront(backlogs, shortOfDisk);
-        this.jobs = new BulkJobs(backlogs);
+        this.interventions = new Interventions(retryBudget);
+        this.jobs = new BulkJobs(backlogs, interventions);
         this.keyWindow = keyWindow;
     }
 
@@ -71,9 +75,12 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
-    public boolean upkeep(Transaction tx) {
-        ClientKeys.expire(tx, keyWindow);
-        return jobs.advance(tx);
+    public boolean upkeep(Transactions store) {
+        store.attempt(tx -> {
+            ClientKeys.expire(tx, keyWindow);
+            return true;
+        });
+        return jobs.advance(store);
     }
 
     @Override
@@ -82,8 +89,8 @@ public final class Intake implements Answerer<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
-            case REPLAY -> Interventions.replay(tx, request.getReplay());
-            case CANCEL -> Interventions.cancel(tx, request.getCancel());
+            case REPLAY -> interventions.replay(tx, request.getReplay());
+            case CANCEL -> interventions.cancel(tx, request.getCancel());
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->

@@ -26,25 +26,31 @@ import larkspur.rules.v1.Envelope;
 
 /** An operator's replay or cancellation of one order. Both are decided here, one at a time, so they can't race. */
 final class Interventions {
+    /** For what spends no budget: waiting for a turn, and the capture. */
+    private static final Duration SLACK = Duration.ofHours(1);
+
     /** A hold must have this much life left, so that a replayed order is not shipped and then found unpayable. */
-    private static final Duration HOLD_MARGIN = Duration.ofHours(1);
+    private final Duration holdMargin;
 
-    private Interventions() {}
+    Interventions(Duration retryBudget) {
+        // Stock and shipping may each fail for a whole budget and then succeed.
+        this.holdMargin = retryBudget.multipliedBy(2).plus(SLACK);
+    }
 
-    static Reply.Builder replay(Transaction tx, OrderName name) {
+    Reply.Builder replay(Transaction tx, OrderName name) {
         return answer(tx, Verb.REPLAY, name);
     }
 
-    static Reply.Builder cancel(Transaction tx, OrderName name) {
+    Reply.Builder cancel(Transaction tx, OrderName name) {
         return answer(tx, Verb.CANCEL, name);
     }
 
     /** Returns why not, or nothing if it is done. */
-    static Optional<Refusal> apply(Verb verb, StoredOrder order) {
+    Optional<Refusal> apply(Verb verb, StoredOrder order) {
         return verb == Verb.CANCEL ? cancelStuck(order) : replayParked(order);
     }
 
-    private static Reply.Builder answer(Transaction tx, Verb verb, OrderName name) {
+    private Reply.Builder answer(Transaction tx, Verb verb, OrderName name) {
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
         if (order.isEmpty()) {
             return Storefront.refuse(Refusal.NOT_FOUND);
@@ -57,7 +63,7 @@ final class Interventions {
         return Reply.newBuilder().setOrder(order.get().view());
     }
 
-    private static Optional<Refusal> replayParked(StoredOrder order) {
+    private Optional<Refusal> replayParked(StoredOrder order) {
         Transaction tx = order.tx();
         List<OrderRow.Letter> letters = order.row().getLettersList();
         if (letters.isEmpty()) {
@@ -65,7 +71,7 @@ final class Interventions {
         }
         boolean stuck = order.row().getStatus() == Status.STUCK;
         long holdExpiresAt = order.row().getOpen().getHoldExpiresAt();
-        if (stuck && holdExpiresAt != 0 && holdExpiresAt < tx.wallMillis() + HOLD_MARGIN.toMillis()) {
+        if (stuck && holdExpiresAt != 0 && holdExpiresAt < tx.wallMillis() + holdMargin.toMillis()) {
             return Optional.of(Refusal.HOLD_EXPIRED);
         }
         Map<Step, Boolean> forwardByStep = new EnumMap<>(Step.class);
