@@ -26,14 +26,14 @@ final class Report {
         out.append('\n');
         for (Verdict.Line each : verdict.promises()) {
             String result = switch (each.result()) {
-                case HOLDS -> "holds";
+                case HOLDS -> each.checked() == 0 ? "no evidence" : "holds";
                 case BROKEN -> "BROKEN";
                 case NOT_JUDGED -> "not judged";
             };
             String counts = each.result() == Verdict.Result.NOT_JUDGED
                     ? ""
                     : String.format(Locale.ROOT, "%,11d %s", each.checked(), each.promise().unit);
-            line(out, "%-8s  %-10s  %-49s %s", each.promise(), result, each.promise().title, counts);
+            line(out, "%-8s  %-11s  %-49s %s", each.promise(), result, each.promise().title, counts);
             each.examples().forEach(example -> line(out, "          - %s", example));
             if (each.violations() > each.examples().size()) {
                 line(

@@ -68,6 +68,7 @@ class VerifyCommandTest {
         assertThat(out.toString())
                 .contains("Orders in 2 histories: 2 (2 confirmed)", "unknown outcome: 1", "by hand: 1 (1 confirmed)")
                 .containsPattern("P3 +holds +Never charged twice +3 orders")
+                .containsPattern("P12 +no evidence +Stuck means uncharged +0 stuck sightings")
                 .containsPattern("P24 +not judged")
                 .endsWith("PASS: every judged promise holds\n");
         assertThat(cluster.methods).containsExactly("GET");
