@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
@@ -83,6 +84,9 @@ public final class Larkspur {
         addHelp(commandLine);
         return commandLine
                 .registerConverter(Duration.class, new DurationConverter())
+                .registerConverter(URI.class, Typed::url)
+                .registerConverter(long.class, Typed::number)
+                .registerConverter(Long.class, Typed::number)
                 .setDefaultValueProvider(new OptionSources(environment, () -> root.config))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)

@@ -71,16 +71,18 @@ final class LocalCluster {
      */
     List<Member> up(PrintWriter out) throws IOException, InterruptedException {
         var readiness = new Readiness(plan, operatorKey);
+        List<Member> running = Stream.concat(simulators().stream(), nodes().stream())
+                .filter(member -> member.process().isPresent())
+                .toList();
         List<Member> absent = Stream.concat(
-                        simulators().stream()
-                                .filter(simulator -> simulator.process().isEmpty()),
-                        nodes().stream().filter(node -> node.process().isEmpty() && !readiness.answers(node.url())))
+                        simulators().stream().filter(simulator -> !running.contains(simulator)),
+                        nodes().stream().filter(node -> !running.contains(node) && !readiness.answers(node.url())))
                 .toList();
         for (Member member : absent) {
             member.requireFreePorts();
         }
         save();
-        try (var startup = new Startup()) {
+        try (var startup = new Startup(running)) {
             for (Member member : absent) {
                 startup.start(member);
             }
@@ -96,15 +98,15 @@ final class LocalCluster {
                     .ifPresent(
                             url -> out.println(url + " is still catching up. Stop no other node until it is ready."));
             save();
-            startup.keep();
+            return startup.keep();
         }
-        return absent;
     }
 
     private static Optional<String> await(Supplier<Optional<String>> obstacle, Startup startup, Duration limit)
             throws IOException, InterruptedException {
         var deadline = new Deadline(limit);
         while (true) {
+            startup.replaceExited();
             Optional<String> found = obstacle.get();
             startup.requireAlive();
             if (found.isEmpty() || !deadline.pause()) {

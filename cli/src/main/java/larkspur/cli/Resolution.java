@@ -22,14 +22,22 @@ abstract sealed class Resolution implements Callable<Integer> {
     @Command(name = "replay", description = "Resume one parked order, those that match a filter, or all.")
     static final class Replay extends Resolution {
         Replay() {
-            super("replay", Job.REPLAYS, "their holds have expired, so cancel them instead", true);
+            super(
+                    "replay",
+                    Job.REPLAYS,
+                    "cancel those whose holds are expiring; for any other, see the nodes' logs",
+                    true);
         }
     }
 
     @Command(name = "cancel", description = "Cancel stuck orders and undo their work. This can't be taken back.")
     static final class Cancel extends Resolution {
         Cancel() {
-            super("cancel", Job.CANCELLATIONS, "their orders are not stuck, so replay them instead", false);
+            super(
+                    "cancel",
+                    Job.CANCELLATIONS,
+                    "only a stuck order can be cancelled. Mend the cause that the list gives, and then replay them",
+                    false);
         }
     }
 

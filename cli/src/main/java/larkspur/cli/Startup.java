@@ -13,10 +13,24 @@ final class Startup implements AutoCloseable {
     private record Started(Process process, long logOffset) {}
 
     private final Map<Member, Started> started = new LinkedHashMap<>();
+    private final List<Member> foundRunning;
+
+    Startup(List<Member> foundRunning) {
+        this.foundRunning = foundRunning;
+    }
 
     void start(Member member) throws IOException {
         long logOffset = member.log().toFile().length();
         started.put(member, new Started(member.start(), logOffset));
+    }
+
+    /** One that was found running may have been on its way out, as in a rolling restart. */
+    void replaceExited() throws IOException {
+        for (Member member : foundRunning) {
+            if (!started.containsKey(member) && member.process().isEmpty()) {
+                start(member);
+            }
+        }
     }
 
     /** Fails with the last words of any process that has ended. */
@@ -36,8 +50,11 @@ final class Startup implements AutoCloseable {
         }
     }
 
-    void keep() {
+    /** Returns those that it started. */
+    List<Member> keep() {
+        List<Member> kept = List.copyOf(started.keySet());
         started.clear();
+        return kept;
     }
 
     @Override

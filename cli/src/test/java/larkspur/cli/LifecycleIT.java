@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -8,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import larkspur.cli.Storefront.Basket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +81,21 @@ class LifecycleIT {
 
             cluster.run("down").succeeded();
             assertThat(byHand.waitFor(Run.PATIENCE)).isTrue();
+        }
+    }
+
+    @Test
+    void upStartsANodeThatExitsWhileItWaits() throws Exception {
+        try (var cluster = TestCluster.up(dir)) {
+            String pid = cluster.node(0).path("pid").asString();
+            Run.of(new ProcessBuilder("sh", "-c", "kill -STOP " + pid), "").succeeded();
+            var up = new FutureTask<>(() -> cluster.run("up", "--key-window=25h"));
+            Thread.startVirtualThread(up);
+            // It stores its options after it has seen who is running.
+            await().atMost(Run.PATIENCE).until(() -> cluster.file().toString().contains("--key-window=25h"));
+            cluster.kill(0);
+
+            assertThat(up.get().succeeded().out()).containsPattern("node-0 .* started");
         }
     }
 

@@ -92,6 +92,8 @@ class NodeOptionsTest {
                 "# Node b\n\n" + FILE.replace("=", " = ").replace(",", ", "),
                 FILE.replaceAll("=(.*)", "=\"$1\""),
                 FILE.replace("data-dir", "LARKSPUR_DATA_DIR").replace("payment-url", "--payment-url"),
+                FILE.replace("http://", ""),
+                FILE + "backlog-limit=5,000,000\n",
                 FILE + "id=1\ndir=./elsewhere\n");
     }
 
@@ -111,6 +113,7 @@ class NodeOptionsTest {
             retry-budget=0s                    | --retry-budget must be more than zero
             shards=0                           | --shards must be 1 to 65536
             backlog-limit=2                    | --backlog-limit must be at least 3
+            backlog-limit=5,5                  | '5,5' is not a whole number
             peers=a:1,b:1                      | --peers names 2 nodes but --nodes names 3
             peers=a:8080,b:1,c:1               | a:8080 twice
             peers=a,b,c                        | 'a' is not like
