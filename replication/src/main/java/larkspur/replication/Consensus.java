@@ -15,9 +15,11 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.transport.Transport;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
@@ -25,6 +27,8 @@ import larkspur.replication.Stores.Leadership;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One MicroRaft node, behind plain calls that are over when they return. MicroRaft decides elections, what a follower accepts
@@ -32,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * sooner and to step down, none of which Raft's safety depends on.
  */
 final class Consensus {
+    private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
+
     static final int MOST_IN_FLIGHT = 256;
 
     /**
@@ -56,6 +62,7 @@ final class Consensus {
     private final RaftExecutor executor;
     private final Appender appender;
     private final List<Outgoing> outgoing = new ArrayList<>();
+    private final Set<Integer> strangers = new HashSet<>();
     private final RaftNodeImpl raft;
     private final RaftState state;
 
@@ -127,6 +134,9 @@ final class Consensus {
     void receive(int from, Raft message) {
         RaftMessages.Reader reader = new RaftMessages.Reader(store, new Member(from), message.getTerm());
         boolean fromFollower = leads() && message.getTerm() == term();
+        if (fromFollower && claimsMoreThanTheLog(from, message)) {
+            return;
+        }
         switch (message.getBodyCase()) {
             case APPEND -> handle(reader.append(message.getAppend()));
             case APPENDED -> {
@@ -141,18 +151,46 @@ final class Consensus {
                     goBack(from, message.getRejected());
                 }
             }
-            case VOTE_REQUEST -> handle(reader.voteRequest(message.getVoteRequest()));
+            case VOTE_REQUEST -> {
+                // A leader that seeks a later term has stepped down, so there is no heartbeat to wait for.
+                if (message.getTerm() > term() && new Member(from).equals(state.leader())) {
+                    executor.skipLeaderTimeout();
+                }
+                handle(reader.voteRequest(message.getVoteRequest()));
+            }
             case VOTE -> {
                 // MicroRaft learns no term from a refused pre-vote, so the best log could stay behind for ever.
                 if (message.getVote().getPreVote() && message.getTerm() > term() + 1) {
                     raft.toFollower(message.getTerm());
                 }
-                handle(reader.vote(message.getVote()));
+                // It would also count a pre-vote for a term that has since begun, and depose whom it has just voted
+                // for.
+                if (!message.getVote().getPreVote() || message.getTerm() > term()) {
+                    handle(reader.vote(message.getVote()));
+                }
             }
             case TAKE_OVER -> handle(reader.takeOver(message.getTakeOver()));
             case BODY_NOT_SET -> {}
         }
         run(false);
+    }
+
+    /** A leader holds all that is committed and all that it sent, so such a reply comes from some other history. */
+    private boolean claimsMoreThanTheLog(int from, Raft reply) {
+        long claimed =
+                Math.max(reply.getAppended().getLastIndex(), reply.getRejected().getCommitIndex());
+        if (claimed <= log.lastIndex()) {
+            return false;
+        }
+        if (strangers.add(from)) {
+            LOG.error(
+                    "Ignoring node {}, which reports entry {} of {} while the leader's log ends at {}. Stop it: its data folder may be another cluster's",
+                    from,
+                    claimed,
+                    store,
+                    log.lastIndex());
+        }
+        return true;
     }
 
     private void handle(RaftMessage message) {

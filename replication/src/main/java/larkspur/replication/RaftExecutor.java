@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
 final class RaftExecutor implements RaftNodeExecutor {
     private static final int RAFT_MILLIS_PER_PULSE = 500;
     private static final int PULSES_PER_RAFT_SECOND = 1000 / RAFT_MILLIS_PER_PULSE;
+    private static final int SILENCE_RAFT_SECONDS = 9;
     private static final int SHORTEST_ELECTION_PULSES = 4;
     private static final int LONGEST_ELECTION_PULSES = 12;
 
@@ -31,6 +32,8 @@ final class RaftExecutor implements RaftNodeExecutor {
     private final RandomGenerator random;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private final NavigableMap<Long, List<Runnable>> timers = new TreeMap<>();
+    /** It starts late, because MicroRaft dates a heartbeat that never came at zero. */
+    private long clockAheadPulses = 1000;
 
     RaftExecutor(Pulse pulse, RandomGenerator random) {
         this.pulse = pulse;
@@ -41,15 +44,19 @@ final class RaftExecutor implements RaftNodeExecutor {
     static RaftConfig.RaftConfigBuilder timeouts() {
         return RaftConfig.newBuilder()
                 .setLeaderHeartbeatPeriodSecs(1)
-                .setLeaderHeartbeatTimeoutSecs(9)
+                .setLeaderHeartbeatTimeoutSecs(SILENCE_RAFT_SECONDS)
                 .setLeaderElectionTimeoutMillis(RAFT_MILLIS_PER_PULSE + 1)
                 .setRaftNodeReportPublishPeriodSecs(Integer.MAX_VALUE);
     }
 
     Clock clock() {
-        // It starts late, because MicroRaft dates a heartbeat that never came at zero.
-        InstantSource pulses = () -> Instant.ofEpochMilli((pulse.now() + 1000) * RAFT_MILLIS_PER_PULSE);
+        InstantSource pulses = () -> Instant.ofEpochMilli((pulse.now() + clockAheadPulses) * RAFT_MILLIS_PER_PULSE);
         return pulses.withZone(ZoneOffset.UTC);
+    }
+
+    /** Makes the leader's last heartbeat too old. Timers keep their places, and there are no leases that trust the clock. */
+    void skipLeaderTimeout() {
+        clockAheadPulses += SILENCE_RAFT_SECONDS * PULSES_PER_RAFT_SECOND;
     }
 
     @Override

@@ -39,7 +39,7 @@ public final class RaftStores implements Stores {
         fetcher = new SnapshotFetcher(host);
         sender = new SnapshotSender(host);
         machine.network().listen(Network.Topic.REPLICATION, this::receive);
-        machine.loop().schedule(Pulse.PERIOD, this::pulse);
+        host.pulse.start(machine.loop(), this::onPulse);
     }
 
     /** Without its log a node is just one with an old disk, which the start gate makes safe. */
@@ -112,9 +112,7 @@ public final class RaftStores implements Stores {
         }
     }
 
-    private void pulse() {
-        host.machine.loop().schedule(Pulse.PERIOD, this::pulse);
-        host.pulse.advance();
+    private void onPulse() {
         // A leader that starts may open further stores.
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
         fetcher.onPulse();

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import larkspur.platform.Loop;
 import larkspur.replication.Limits;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
@@ -23,6 +26,23 @@ class LeadershipTest {
         return office;
     }
 
+    /** How long the busy store goes without a serving leader after a fault of node 0, for each of many seeds, sorted. */
+    private static long[] failoverMillis(int seeds, Consumer<Office> fault) {
+        return LongStream.range(0, seeds)
+                .map(seed -> {
+                    Office office = settled(seed, Office.TINY);
+                    fault.accept(office);
+                    return office.simulation
+                            .runUntil(
+                                    () -> office.shifts.stream()
+                                            .anyMatch(shift -> shift.store() == 0 && shift.node() != 0 && shift.isOn()),
+                                    Office.PATIENCE)
+                            .toMillis();
+                })
+                .sorted()
+                .toArray();
+    }
+
     @Test
     void aDeadLeaderIsReplacedInLittleOverASecond() {
         long[] millis = LongStream.range(0, 60)
@@ -38,6 +58,38 @@ class LeadershipTest {
         assertThat(millis[0]).isGreaterThan(1000);
         assertThat(millis[millis.length / 2]).isLessThan(1300);
         assertThat(millis[millis.length - 1]).isLessThan(2000);
+    }
+
+    @Test
+    void slowSurvivorsReplaceADeadLeaderWithinTwoSeconds() {
+        Duration sync = Duration.ofMillis(60);
+        long[] millis = failoverMillis(40, office -> {
+            office.cluster.kill(0);
+            // A slow sync blocks the loop, and holds back the tick's messages.
+            office.simulation.network().set(new SimulatedNetwork.Conditions(sync, Duration.ZERO, 0, 0));
+            for (int node : List.of(1, 2)) {
+                keepBlocking(
+                        office.simulation.loop(), office.cluster.process(node), sync, office.simulation.newRandom());
+            }
+        });
+        assertThat(millis[millis.length - 1]).isLessThan(2000);
+    }
+
+    private static void keepBlocking(Loop outside, SimulatedProcess process, Duration mean, RandomGenerator random) {
+        process.pause();
+        outside.schedule(mean.dividedBy(2).plusNanos(random.nextLong(mean.toNanos())), () -> {
+            process.resume();
+            outside.schedule(Duration.ofNanos(1000), () -> keepBlocking(outside, process, mean, random));
+        });
+    }
+
+    @Test
+    void aLeaderThatHearsNothingIsReplacedAfterOneTimeoutAndNotTwo() {
+        long[] millis = failoverMillis(
+                20,
+                office -> List.of(1, 2)
+                        .forEach(node -> office.simulation.network().cut(node, 0)));
+        assertThat(millis[millis.length - 1]).isLessThan(1500);
     }
 
     @Test

@@ -62,6 +62,22 @@ class LostDiskTest {
         office.checkEveryReplica();
     }
 
+    @Test
+    void aLeaderIgnoresAFollowerWithALongerLogFromElsewhere() {
+        SimulatedDisk foreign = running(3, Office.TINY, 20).cluster.disk(C).backUp();
+        Office office = running(3, Office.TINY, 1);
+        office.cluster.kill(C);
+        office.cluster.disk(C).restore(foreign);
+        office.cluster.start(C);
+        office.run(3);
+        office.awaitLeader(A);
+
+        office.cluster.kill(C);
+        office.cluster.disk(C).wipe();
+        office.cluster.start(C);
+        office.checkEveryReplica();
+    }
+
     /** Leaves B behind its open gate with an empty disk, C lagging, and A dead just after it answered. */
     private static Office answeredAndDied() {
         Office office = running(3, Office.TINY, 1);
