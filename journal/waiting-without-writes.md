@@ -36,6 +36,9 @@ Since tasks queue by age, those whose budget is spent are always at the head of 
   only when nothing else waits.
 - **A new leader's gate knows nothing.** It would report "up" and open the shop past its limit. So "down" is inherited until
   this leader has had an answer.
+- **An outage is noticed late.** The gate needs three seconds of silence to be sure, and the outside check saw the first orders
+  show their rounds, and go stuck, that much late. Setting the clock back would have been as wrong for orders that came during
+  those seconds. So the clock carries the unnoticed time apart, and each order counts only as much of it as it was there for.
 - **Orders that fail by themselves.** The first plan spent their budget only during back-off waits. With 30% of orders failing
   and retries held to a share of the traffic, they would queue for many budgets before reading stuck. Their clock now runs from
   their first failure.
