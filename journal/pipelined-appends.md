@@ -27,7 +27,9 @@ clusters ran side by side: one free on 14 cores, and one whose nodes were pinned
 | Pinned: settling, p99 | 457 to 676 ms | 561 to 918 ms |
 
 So it is a third quicker at no cost in CPU. It does nothing for the tail on one core, where settling may even be worse. Those
-JVMs had sized their collectors for ten cores, so that case needs measuring again on real one-core machines.
+JVMs had sized their collectors for ten cores, so they are a poor stand-in. On three real one-core machines, one run each, the
+median accept went from 35 to 24 ms and its p99 from 1,024 to 537 ms, while CPU rose from 487 to 530 µs an order. The disks were
+fuller in the second run, and other changes had landed.
 
 ## What went wrong
 
