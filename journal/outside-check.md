@@ -1,0 +1,28 @@
+# What the outside check found
+
+The pipeline and `verify` could share a mistake, so [the outside check](../docs/guarantees.md#the-outside-check) was written from
+the manual alone. No run broke a safety promise. It found two faults of timing, and a try by hand found a worse one.
+
+| Full run | Cores | Broken in the pipeline | Broken by the check itself |
+|---|---|---|---|
+| Seed 1 at 01f8293 | 8 | P11 on 1 answer of 25,780 | D1: it sent a warehouse rule to payment, which ended `providers` early |
+| Seed 2 at 283eb2b | 8 | P10 on 3 of 9,412; P23, a stall of 3.3 s | C1: the client ran 1.0 s late. P13: it failed to record three cancellations |
+| Seed 1 at 97a4649 | 8 | P10 on 1 of 9,819; P23, a stall of 3.05 s | None |
+| Seeds 1 and 2 at 73075ce | 12 | None | None |
+
+Two unfinished runs came before these, and broke D1, D3 and P23. The check then ran three clusters at once, and ordinary reads took
+a second, so it was cut to two, without the optimizing compiler. The limits of 3 s were the same in every run of the table.
+
+**The late clock (P10, P11).** The clock behind `attempt` and the budget started up to 3.3 s after payment failed. An order from the
+first second still read `pending` at 28.2 s of a 25 s budget, and another showed attempt 1 at 4.1 s. Attempts now count the time that
+the outage took to notice (34363bc). Their worst lag went from 3.1 s at 97a4649 to 1.7 and 2.4 s, so the margin is small.
+
+**The stall after a wipe (P23).** Twice, a node killed and restarted at once on an empty folder stalled a shard for over 3 s. Four
+other wipes took 1.3 to 1.6 s. The first guess, another cluster starting on the same cores, could not explain the second time.
+Failover was then tightened (bd9ea25), and four wipes took 1.2 to 1.3 s. Those runs also had more cores and a quieter machine, and
+the stall was rare, so they don't prove that its cause is gone.
+
+**The foreign folder.** A node started on a copy of another cluster's folder, with the same number and shape, was not refused. Both
+healthy peers halted, and did so at every start until that folder was emptied. No order was lost. A folder is now tied to its
+cluster's secret (723d06e). In the same try at 73075ce the node exited and named the cause, its peers went on accepting, and after
+it came back on an empty folder `verify` passed.
