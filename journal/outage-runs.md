@@ -77,11 +77,26 @@ goal does, and not each 10 s as its first draft did.
   drew latencies of over 2 s and of 1 s, each about one in a hundred. No gate can open before an answer, and more probes would cost
   calls in every outage. So the test claims always what is only nearly always so. Neither was changed.
 
+## The large runs, crowded and then quiet
+
+The first two runs with 2.25 million waiting shared the machine with other work, at load averages of 35 to 70, and came before the
+drain was paced as it is now. The same workloads on nine nodes and 18 quiet cores met the goals, and are in the docs. Nodes, code
+and machine all changed, so the runs don't show which mattered.
+
+| | Refusing, 6 nodes | Hanging, 8 nodes |
+|---|---|---|
+| Calls in the outage | 0.17% | 0.26% |
+| Most memory on a node | 1.78 GiB | 1.07 GiB |
+| Accept p99 in the median second: healthy; in the outage | 130 ms; 78 ms | 196 ms; 52 ms |
+| Use of the capacity | 66%, and new orders were told `overloaded` | 90% of the spare; 89% while the sale lasted |
+
+`fragile-return 1000 300s` on three crowded nodes drained 90,000 orders in 178 s with no collapse, using 94% of the spare capacity.
+
 ## Left open
 
 - The simulated outage first ran at 200 orders/s, and made 183 calls where 1% is 180. About 80 are probes, whatever the rate, so it
   now runs at 300. The 1% can't be kept by a node that takes under about 200 orders/s.
-- In both large runs shard 0 finished last, alone, and left the provider idle. The likely cause is the measuring: after the offer,
+- In both crowded runs shard 0 finished last, alone, and left the provider idle. The likely cause is the measuring: after the offer,
   `load` polls the first partition's orders, which are all in shard 0, and the node puts those reads first. A sale that outlasts
   the drain would avoid that.
 - About every 30 s of the large drain, CPU rose on all nodes together and accepts took 300 to 800 ms. That is the period of
