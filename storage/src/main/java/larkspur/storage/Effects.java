@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.platform.StorageFailure;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of a log entry: a version, and then each effect's kind, key and value. */
 public final class Effects {
@@ -52,6 +53,25 @@ public final class Effects {
         } catch (IOException e) {
             throw new StorageFailure("Could not read a log entry", e);
         }
+    }
+
+    /** An entry that is one put and nothing else. */
+    public static ByteString putOf(Key key, ByteString value) {
+        return encode(List.of(new Effect(Effect.Kind.PUT, key, value)));
+    }
+
+    /** The value, if the entry is {@link #putOf} this key. Nearly any other entry is told from it by its first bytes. */
+    public static @Nullable ByteString soleValue(ByteString entry, Key key) {
+        int keyAt = 2 + CodedOutputStream.computeUInt32SizeNoTag(key.bytes().length);
+        if (entry.size() <= keyAt
+                || entry.byteAt(1) != Effect.Kind.PUT.number
+                || entry.byteAt(keyAt) != key.bytes()[0]) {
+            return null;
+        }
+        List<Effect> effects = decode(entry);
+        return effects.size() == 1 && effects.getFirst().key().equals(key)
+                ? effects.getFirst().value()
+                : null;
     }
 
     private static Effect.Kind kind(byte number) {

@@ -24,6 +24,21 @@ class EffectsTest {
     }
 
     @Test
+    void aSolePutIsToldFromEveryOtherEntry() {
+        Effect put = effect(Kind.PUT, "\0", "members");
+        assertThat(Effects.soleValue(Effects.putOf(put.key(), put.value()), put.key()))
+                .isEqualTo(put.value());
+        assertThat(Effects.soleValue(ByteString.EMPTY, put.key())).isNull();
+        for (List<Effect> other : List.of(
+                List.of(put, put),
+                List.of(effect(Kind.PUT, "a", "members")),
+                List.of(effect(Kind.PUT, "\0a", "members")),
+                List.of(effect(Kind.DELETE, "\0", "")))) {
+            assertThat(Effects.soleValue(Effects.encode(other), put.key())).isNull();
+        }
+    }
+
+    @Test
     void refusesWhatItDoesNotKnow() {
         assertThatThrownBy(() -> Effects.decode(ByteString.fromHex("02")))
                 .isInstanceOf(StorageFailure.class)
