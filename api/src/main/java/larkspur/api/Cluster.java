@@ -31,6 +31,15 @@ public interface Cluster {
     /** Asks a node about itself; empty if it doesn't answer within a second. */
     void report(int node, Consumer<Optional<NodeReport>> callback);
 
+    default Topology topology() {
+        throw new UnsupportedOperationException("the directory is not built yet");
+    }
+
+    /** Has the directory act on a node, which must be in the topology. */
+    default void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
+        throw new UnsupportedOperationException("the directory is not built yet");
+    }
+
     /** How a request ended. */
     sealed interface Outcome {}
 
