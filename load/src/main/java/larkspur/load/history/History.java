@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import larkspur.load.Part;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Run;
@@ -63,6 +64,11 @@ public record History(Path folder, Run run, List<Event> events) {
      */
     public boolean finished() {
         return events.stream().anyMatch(event -> event.getKind() == Event.Kind.FINISHED);
+    }
+
+    /** The customers that this load served. Other processes served the rest of its sale. */
+    public Part part() {
+        return run.getParts() == 0 ? Part.WHOLE : new Part(run.getPart(), run.getParts());
     }
 
     /** Streams a partition's exchanges, roughly in the order in which they ended. Any thread may call it. */
