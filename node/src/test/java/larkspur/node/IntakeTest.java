@@ -373,6 +373,40 @@ class IntakeTest {
     }
 
     @Test
+    void aStuckOrderStopsSayingHeldWhenItsHoldExpires() {
+        Order order = bench.place("key");
+        long expiry = bench.wallMillis + Duration.ofDays(7).toMillis();
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(expiry));
+        bench.stock.abandon(false);
+        bench.wallMillis = expiry - 1;
+        bench.upkeep();
+        Order before = bench.read(order);
+        assertThat(before.getHold()).isEqualTo(Hold.HELD);
+
+        bench.wallMillis = expiry;
+        assertThat(bench.read(order)).as("a read alone changes nothing").isEqualTo(before);
+        bench.upkeep();
+        bench.upkeep();
+        bench.wallMillis = expiry - 1000;
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getHold, Order::getVersion)
+                .containsExactly(Status.STUCK, Hold.UNKNOWN, before.getVersion() + 1);
+    }
+
+    @Test
+    void aShortHoldExpiresUnderAMovingOrderAndOnlyACaptureProvesItAgain() {
+        Order order = bench.place("key");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 1000));
+        bench.wallMillis += 1000;
+        bench.upkeep();
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.UNKNOWN);
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.answer("captured");
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.HELD);
+    }
+
+    @Test
     void aReplayNeedsAHoldThatOutlastsBothWarehouseBudgetsByAnHour() {
         Order order = bench.place("key");
         long margin = RulesBench.RETRY_BUDGET.multipliedBy(2).plusHours(1).toMillis();

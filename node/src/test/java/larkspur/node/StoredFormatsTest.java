@@ -101,7 +101,7 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("BCFHINOPTabcdefjknost");
+                .isEqualTo("BCFHINOPTabcdefhjknost");
         calls.clear();
         troubles.clear();
         settle(rows);

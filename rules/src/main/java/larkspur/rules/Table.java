@@ -57,8 +57,14 @@ public final class Table<M extends MessageLite> {
 
     /** Visits the rows whose keys have the prefix and are not below {@code from}, until the visitor returns false. */
     public void scan(Rows rows, ByteString prefix, ByteString from, BiPredicate<ByteString, M> visitor) {
-        ByteString start = locate(Bytes.compare(from, prefix) > 0 ? from : prefix);
-        ByteString stop = endOf(prefix);
+        scanBetween(rows, locate(Bytes.compare(from, prefix) > 0 ? from : prefix), endOf(prefix), visitor);
+    }
+
+    public void scanBelow(Rows rows, ByteString limit, BiPredicate<ByteString, M> visitor) {
+        scanBetween(rows, name, locate(limit), visitor);
+    }
+
+    private void scanBetween(Rows rows, ByteString start, ByteString stop, BiPredicate<ByteString, M> visitor) {
         if (Bytes.compare(start, stop) < 0) {
             rows.scan(start, stop, (key, value) -> visitor.test(key.substring(1), Bytes.decode(parser, value)));
         }

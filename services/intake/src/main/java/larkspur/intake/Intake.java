@@ -80,7 +80,8 @@ public final class Intake implements Answerer<Request, Reply> {
             ClientKeys.expire(tx, keyWindow);
             return true;
         });
-        return jobs.advance(store);
+        boolean moreHolds = store.attempt(Holds::expire).orElse(false);
+        return jobs.advance(store) || moreHolds;
     }
 
     @Override

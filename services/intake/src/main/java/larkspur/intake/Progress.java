@@ -166,7 +166,7 @@ final class Progress {
     private static void captured(StoredOrder order) {
         order.change(row -> {
             History.add(row, Step.PAYMENT, Outcome.CAPTURED, order.age());
-            row.setCharge(Charge.CHARGED);
+            row.setCharge(Charge.CHARGED).setHold(Hold.HELD);
         });
     }
 
@@ -220,7 +220,8 @@ final class Progress {
                     && parked.getReason() == Reason.PROVIDER_REFUSED
                     && row.getCharge() == Charge.CHARGING) {
                 History.add(row, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
-                row.setCharge(Charge.FAILED);
+                // The usual cause is that the hold has expired.
+                row.setCharge(Charge.FAILED).setHold(Hold.UNKNOWN);
             }
         });
     }

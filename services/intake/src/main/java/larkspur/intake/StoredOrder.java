@@ -103,6 +103,7 @@ final class StoredOrder {
         OrderRow before = row;
         row = next.setVersion(next.getVersion() + 1).build();
         Backlogs.recount(tx, before, row);
+        Holds.rewatch(this, before);
         ORDERS.put(tx, ref.key(), row);
     }
 
@@ -152,7 +153,7 @@ final class StoredOrder {
         return total;
     }
 
-    private long acceptedAt() {
+    long acceptedAt() {
         return Stamps.millis(ref.stamp()) - row.getStampAheadMillis();
     }
 }
