@@ -45,6 +45,10 @@ public record OrderRef(ByteString key) {
         return ID_PREFIX + HEX.toHexDigits(stamp()) + HEX.toHexDigits(key.byteAt(0)) + HEX.toHexDigits(key.byteAt(1));
     }
 
+    public int bucket() {
+        return Byte.toUnsignedInt(key.byteAt(0)) << Byte.SIZE | Byte.toUnsignedInt(key.byteAt(1));
+    }
+
     public String customer() {
         return key.substring(Short.BYTES, key.size() - Long.BYTES - 1).toStringUtf8();
     }

@@ -32,11 +32,11 @@ public final class Node {
             NodeSettings settings,
             Surroundings world,
             Stores stores,
-            HttpClient paymentClient,
-            HttpClient warehouseClient,
+            List<HttpClient> paymentRegions,
+            List<HttpClient> warehouseRegions,
             Strain strain) {
-        Provider paymentProvider = new HttpProvider(paymentClient, settings.callTimeout());
-        Provider warehouse = new HttpProvider(warehouseClient, settings.callTimeout());
+        Provider paymentProvider = new HttpProvider(paymentRegions, settings.callTimeout());
+        Provider warehouse = new HttpProvider(warehouseRegions, settings.callTimeout());
         Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
         Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
 

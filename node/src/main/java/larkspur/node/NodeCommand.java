@@ -74,11 +74,23 @@ public final class NodeCommand implements Callable<Integer> {
             description = "Confine intake, payment, stock or shipping to these nodes, as in payment=3+4+5.")
     List<String> serviceNodes = List.of();
 
-    @Option(names = "--payment-url", required = true, paramLabel = "URL", description = "The payment provider.")
-    URI paymentUrl;
+    @Option(
+            names = "--payment-url",
+            required = true,
+            split = LIST,
+            splitSynopsisLabel = ",",
+            paramLabel = "URL",
+            description = "The payment provider, or its regions in order.")
+    List<URI> paymentUrls;
 
-    @Option(names = "--warehouse-url", required = true, paramLabel = "URL", description = "The warehouse.")
-    URI warehouseUrl;
+    @Option(
+            names = "--warehouse-url",
+            required = true,
+            split = LIST,
+            splitSynopsisLabel = ",",
+            paramLabel = "URL",
+            description = "The warehouse, or its regions in order.")
+    List<URI> warehouseUrls;
 
     @Option(names = "--storefront-key", required = true, paramLabel = "KEY", description = "Places and reads orders.")
     String storefrontKey;
@@ -150,8 +162,8 @@ public final class NodeCommand implements Callable<Integer> {
                             : peers.stream().map(NodeCommand::peer).toList(),
                     shards == null ? nodes.size() : shards,
                     placements(),
-                    paymentUrl,
-                    warehouseUrl,
+                    paymentUrls,
+                    warehouseUrls,
                     storefrontKey,
                     operatorKey,
                     clusterSecret,

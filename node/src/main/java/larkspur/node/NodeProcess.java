@@ -5,9 +5,11 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,7 @@ import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
 import larkspur.transport.Http2Client;
+import larkspur.transport.HttpClient;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.PeerNetwork;
@@ -62,8 +65,8 @@ final class NodeProcess {
                 settings,
                 new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores,
-                new Http2Client(loop, settings.paymentUrl()),
-                new Http2Client(loop, settings.warehouseUrl()),
+                clients(loop, settings.paymentUrls()),
+                clients(loop, settings.warehouseUrls()),
                 new Strain(
                         () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
                         () -> isShortOfDisk(settings.dataDir().toFile())));
@@ -76,6 +79,10 @@ final class NodeProcess {
                 HttpApi.MAX_BODY_BYTES,
                 new HttpApi(loop, cluster, settings.storefrontKey(), settings.operatorKey(), random, registry));
         return stores;
+    }
+
+    private static List<HttpClient> clients(NettyLoop loop, List<URI> urls) {
+        return urls.stream().<HttpClient>map(url -> new Http2Client(loop, url)).toList();
     }
 
     private static boolean isShortOfDisk(File folder) {

@@ -35,8 +35,8 @@ public record NodeSettings(
         List<InetSocketAddress> peers,
         int shards,
         Map<String, List<Integer>> serviceNodes,
-        URI paymentUrl,
-        URI warehouseUrl,
+        List<URI> paymentUrls,
+        List<URI> warehouseUrls,
         String storefrontKey,
         String operatorKey,
         String clusterSecret,
@@ -77,8 +77,8 @@ public record NodeSettings(
         for (var entry : serviceNodes.entrySet()) {
             requirePlacement(entry.getKey(), entry.getValue(), nodes.size());
         }
-        requireHttp("--payment-url", paymentUrl);
-        requireHttp("--warehouse-url", warehouseUrl);
+        requireRegions("--payment-url", paymentUrls);
+        requireRegions("--warehouse-url", warehouseUrls);
         requireSecret("--storefront-key", storefrontKey);
         requireSecret("--operator-key", operatorKey);
         requireSecret("--cluster-secret", clusterSecret);
@@ -116,8 +116,8 @@ public record NodeSettings(
                         nodes.get(id),
                         shards,
                         dataDir,
-                        paymentUrl,
-                        warehouseUrl,
+                        paymentUrls,
+                        warehouseUrls,
                         backlogLimit,
                         retryBudget);
     }
@@ -141,6 +141,11 @@ public record NodeSettings(
     private static void requireNodeUrl(URI url) {
         requireHttp("--nodes", url);
         require(url.getPort() > 0, "--nodes: %s needs a port, as in http://10.0.0.1:8080", url);
+    }
+
+    private static void requireRegions(String option, List<URI> urls) {
+        require(!urls.isEmpty(), "%s must name at least one URL", option);
+        urls.forEach(url -> requireHttp(option, url));
     }
 
     private static void requireHttp(String option, URI url) {

@@ -48,8 +48,8 @@ final class LoneNode {
                             settings(poisonCustomer),
                             surroundings(process),
                             holding(rows, stores),
-                            client,
-                            client,
+                            List.of(client),
+                            List.of(client),
                             new Strain(() -> false, () -> false));
                 })
                 .start(0);
@@ -131,8 +131,8 @@ final class LoneNode {
                 NodeSettings.defaultPeers(List.of(nowhere)),
                 1,
                 Map.of(),
-                nowhere,
-                nowhere,
+                List.of(nowhere),
+                List.of(nowhere),
                 "storefront",
                 "operator",
                 "cluster",

@@ -22,9 +22,7 @@ final class CallBodies {
     static byte[] of(Call call) {
         ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
         return body(call, json -> {
-            if (request.hasBasket()) {
-                json.writeStringProperty("customer", new OrderRef(call.getSubject()).customer());
-            } else {
+            if (!request.hasBasket()) {
                 json.writeStringProperty("of", request.getOf());
             }
             if (!request.getCurrency().isEmpty()) {
@@ -52,6 +50,7 @@ final class CallBodies {
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject();
             json.writeStringProperty("order", call.getReference());
+            json.writeStringProperty("customer", new OrderRef(call.getSubject()).customer());
             rest.accept(json);
             json.writeEndObject();
         }

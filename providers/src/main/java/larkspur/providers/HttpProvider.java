@@ -1,8 +1,11 @@
 package larkspur.providers;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import larkspur.events.OrderRef;
+import larkspur.platform.Buckets;
 import larkspur.rules.v1.Call;
 import larkspur.saga.Provider;
 import larkspur.transport.Headers;
@@ -14,11 +17,15 @@ import larkspur.transport.HttpResponse;
 public final class HttpProvider implements Provider {
     private static final String JSON = "application/json";
 
-    private final HttpClient client;
+    private final List<HttpClient> regions;
     private final Duration timeout;
+    /** A ping names no customer, so it goes where a call last failed. */
+    private HttpClient suspect;
 
-    public HttpProvider(HttpClient client, Duration timeout) {
-        this.client = client;
+    /** The provider's regions share out the buckets as shards do, so a node calls only those of the shards that it leads. */
+    public HttpProvider(List<HttpClient> regions, Duration timeout) {
+        this.regions = List.copyOf(regions);
+        this.suspect = regions.getFirst();
         this.timeout = timeout;
     }
 
@@ -26,43 +33,51 @@ public final class HttpProvider implements Provider {
     public void send(Call call, Consumer<Answer> callback) {
         Headers headers = Headers.of("content-type", JSON, "idempotency-key", call.getKey());
         exchange(
-                HttpRequest.post("/v1/" + call.getOperation(), headers, CallBodies.of(call)), Verdicts::read, callback);
+                call,
+                HttpRequest.post("/v1/" + call.getOperation(), headers, CallBodies.of(call)),
+                Verdicts::read,
+                callback);
     }
 
     @Override
     public void close(Call call, Consumer<Answer> callback) {
         HttpRequest lookup = HttpRequest.post("/v1/lookup", Headers.of("content-type", JSON), CallBodies.closing(call));
-        exchange(lookup, body -> Verdicts.find(body, call.getKey()), callback);
+        exchange(call, lookup, body -> Verdicts.find(body, call.getKey()), callback);
     }
 
     @Override
     public void ping(String operation, Consumer<Boolean> callback) {
-        client.send(
+        suspect.send(
                 HttpRequest.get("/v1/" + operation, Headers.NONE),
                 timeout,
                 result -> callback.accept(result instanceof HttpResponse response && response.status() == 200));
     }
 
-    private void exchange(HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
-        client.send(
-                request,
-                timeout,
-                result -> callback.accept(
-                        switch (result) {
-                            case HttpClient.NotSent(String cause) ->
-                                new Refused(request.path() + " was not sent: " + cause);
-                            case HttpClient.InDoubt(String cause) ->
-                                new InDoubt(request.path() + " was not answered: " + cause);
-                            case HttpResponse response ->
-                                switch (response.status()) {
-                                    case 200 -> reader.apply(response.body());
-                                    case 429 -> new Throttled();
-                                    case 503 -> new Refused(describe(request, response));
-                                    case 400 -> new Invalid(describe(request, response));
-                                    // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
-                                    default -> new InDoubt(describe(request, response));
-                                };
-                        }));
+    private void exchange(Call call, HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+        HttpClient region = regions.get(Buckets.shardOf(new OrderRef(call.getSubject()).bucket(), regions.size()));
+        region.send(request, timeout, result -> {
+            Answer answer = answer(request, result, reader);
+            if (answer instanceof Refused || answer instanceof InDoubt) {
+                suspect = region;
+            }
+            callback.accept(answer);
+        });
+    }
+
+    private static Answer answer(HttpRequest request, HttpClient.Result result, Function<byte[], Answer> reader) {
+        return switch (result) {
+            case HttpClient.NotSent(String cause) -> new Refused(request.path() + " was not sent: " + cause);
+            case HttpClient.InDoubt(String cause) -> new InDoubt(request.path() + " was not answered: " + cause);
+            case HttpResponse response ->
+                switch (response.status()) {
+                    case 200 -> reader.apply(response.body());
+                    case 429 -> new Throttled();
+                    case 503 -> new Refused(describe(request, response));
+                    case 400 -> new Invalid(describe(request, response));
+                    // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
+                    default -> new InDoubt(describe(request, response));
+                };
+        };
     }
 
     /** Leaves the body out: a provider may quote the payment token. */

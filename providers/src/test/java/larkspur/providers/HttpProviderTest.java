@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.ProviderRequest;
+import larkspur.platform.Buckets;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Provider;
@@ -59,8 +61,8 @@ class HttpProviderTest {
                                 + "'skus':['TEA\\'POT']}",
                         "/v1/book {'order':'o1','customer':'c1','lines':[{'sku':'TEA\\'POT','quantity':2}],"
                                 + "'ship_to':{'name':'Zoë','line1':'1 St','city':'X','postal_code':'1','country':'US'}}",
-                        "/v1/capture {'order':'o1','of':'k0','amount':0,'currency':'USD'}",
-                        "/v1/lookup {'order':'o1','close':'k1'}");
+                        "/v1/capture {'order':'o1','customer':'c1','of':'k0','amount':0,'currency':'USD'}",
+                        "/v1/lookup {'order':'o1','customer':'c1','close':'k1'}");
         assertThat(sent.getFirst().headers().get("idempotency-key")).isEqualTo("k1");
         assertThat(answers).hasSize(4).allMatch(Provider.Refused.class::isInstance);
     }
@@ -113,12 +115,33 @@ class HttpProviderTest {
                                 .build()));
     }
 
+    @Test
+    void aCustomersCallsGoToOneRegionAndPingsFollowFailures() {
+        List<Integer> asked = new ArrayList<>();
+        Provider provider = new HttpProvider(
+                IntStream.range(0, 8)
+                        .<HttpClient>mapToObj(region -> (_, _, callback) -> {
+                            asked.add(region);
+                            callback.accept(response(503, "{}"));
+                        })
+                        .toList(),
+                Duration.ofSeconds(1));
+        provider.ping("authorize", _ -> {});
+        provider.send(AUTHORIZE, answers::add);
+        provider.close(AUTHORIZE, answers::add);
+        provider.ping("authorize", _ -> {});
+
+        int own = Buckets.shardOf(Buckets.of("c1"), 8);
+        assertThat(own).isPositive();
+        assertThat(asked).containsExactly(0, own, own, own);
+    }
+
     private Provider answering(HttpClient.Result result) {
         HttpClient client = (request, _, callback) -> {
             sent.add(request);
             callback.accept(result);
         };
-        return new HttpProvider(client, Duration.ofSeconds(1));
+        return new HttpProvider(List.of(client), Duration.ofSeconds(1));
     }
 
     private static HttpResponse response(int status, String body) {

@@ -158,8 +158,8 @@ final class Fleet {
                 settings(node),
                 new Surroundings(node, loop, process.ticker(), process.network(), clock, random),
                 leaders.watch(process, stores),
-                client(process, Provider.PAYMENT),
-                client(process, Provider.WAREHOUSE),
+                List.of(client(process, Provider.PAYMENT)),
+                List.of(client(process, Provider.WAREHOUSE)),
                 new Strain(() -> host.overloaded, () -> false));
         HttpApi api = new HttpApi(
                 loop,
@@ -194,8 +194,8 @@ final class Fleet {
                 NodeSettings.defaultPeers(urls),
                 plan.shards(),
                 plan.serviceNodes(),
-                URI.create("http://payment.invalid"),
-                URI.create("http://warehouse.invalid"),
+                List.of(URI.create("http://payment.invalid")),
+                List.of(URI.create("http://warehouse.invalid")),
                 STOREFRONT_KEY,
                 OPERATOR_KEY,
                 "cluster",
