@@ -60,6 +60,10 @@ record ClusterPlan(int nodes, int port, int shards, Map<String, String> nodeOpti
         return IntStream.range(0, nodes).mapToObj(this::url).toList();
     }
 
+    int peerPort(int node) {
+        return port + NodeSettings.PEER_PORT_OFFSET + node;
+    }
+
     URI paymentUrl() {
         return url(PORTS - 2);
     }

@@ -23,8 +23,7 @@ import tools.jackson.databind.node.MissingNode;
 final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
     /** Seven cold JVMs share this machine, which may have two cores. */
-    private static final int ORDERS_A_SECOND =
-            Math.clamp(50L * Runtime.getRuntime().availableProcessors(), 100, 400);
+    static final int ORDERS_A_SECOND = Math.clamp(50L * Runtime.getRuntime().availableProcessors(), 100, 400);
 
     // The script, in seconds of the sale.
     private static final int PAYMENT_FAILS = 4;
@@ -42,16 +41,9 @@ final class DemoCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        try (var scratch = new Scratch("larkspur-demo-")) {
-            try {
-                return run(scratch.dir(), spec.commandLine().getOut());
-            } catch (IOException | InterruptedException | RuntimeException e) {
-                if (scratch.signalled()) {
-                    throw new Failure("interrupted; everything is stopped and removed", e);
-                }
-                throw e;
-            }
-        }
+        return Scratch.within(
+                "larkspur-demo-",
+                scratch -> run(scratch.dir(), spec.commandLine().getOut()));
     }
 
     private static int run(Path dir, PrintWriter out) throws IOException, InterruptedException {
@@ -64,7 +56,8 @@ final class DemoCommand implements Callable<Integer> {
                 "A flash sale: %d orders a second for %d s, with declines, double clicks and sell-outs.%n%n",
                 ORDERS_A_SECOND, SALE_ENDS);
         Path loadLog = dir.resolve("load.log");
-        Process load = larkspur("load", "--dir=" + dir, "--rate=" + ORDERS_A_SECOND, "--duration=" + SALE_ENDS + "s")
+        Process load = Launcher.larkspur(
+                        "load", "--dir=" + dir, "--rate=" + ORDERS_A_SECOND, "--duration=" + SALE_ENDS + "s")
                 .redirectOutput(loadLog.toFile())
                 .start();
         boolean scriptEnded = play(cluster, plan.paymentUrl().resolve("/sim/faults"), load, out);
@@ -81,7 +74,7 @@ final class DemoCommand implements Callable<Integer> {
         awaitReturn(cluster);
 
         out.printf("%nChecking every answer that shoppers got against the cluster and the providers' ledgers.%n");
-        Process verify = larkspur("verify", "--dir=" + dir)
+        Process verify = Launcher.larkspur("verify", "--dir=" + dir)
                 .redirectOutput(Redirect.INHERIT)
                 .start();
         if (verify.waitFor() != 0) {
@@ -174,9 +167,5 @@ final class DemoCommand implements Callable<Integer> {
                 }
             }
         }
-    }
-
-    private static ProcessBuilder larkspur(String... arguments) {
-        return Launcher.detached(Launcher.command(List.of(arguments)));
     }
 }

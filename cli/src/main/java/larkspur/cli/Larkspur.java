@@ -48,6 +48,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             DeadLettersCommand.class,
             LoadCommand.class,
             VerifyCommand.class,
+            ChaosCommand.class,
             NodeCommand.class,
             SimulateCommand.class,
             CommandLine.HelpCommand.class

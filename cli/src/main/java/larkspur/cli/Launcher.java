@@ -16,6 +16,10 @@ final class Launcher {
         return Stream.concat(Stream.of(script), arguments.stream()).toList();
     }
 
+    static ProcessBuilder larkspur(String... arguments) {
+        return detached(command(List.of(arguments)));
+    }
+
     /** Out of the terminal's reach: neither Ctrl-C nor closing it ends the process. Both tools keep the pid. */
     static ProcessBuilder detached(List<String> command) {
         String tool = System.getProperty("os.name").equals("Linux") ? "setsid" : "nohup";

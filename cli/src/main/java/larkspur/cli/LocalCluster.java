@@ -17,7 +17,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.node.NodeCommand;
-import larkspur.node.NodeSettings;
 
 /** The nodes and simulators that live in one folder of this machine. */
 final class LocalCluster {
@@ -136,7 +135,7 @@ final class LocalCluster {
                 .write(dir);
     }
 
-    private Member node(int id) {
+    Member node(int id) {
         URI url = plan.nodeUrls().get(id);
         var options = new ArrayList<>(List.of(
                 "node",
@@ -147,8 +146,7 @@ final class LocalCluster {
                 "--warehouse-url=" + plan.warehouseUrl(),
                 "--config=" + secretsFile()));
         plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
-        return new Member(
-                dir, "node-" + id, url, List.of(url.getPort(), url.getPort() + NodeSettings.PEER_PORT_OFFSET), options);
+        return new Member(dir, "node-" + id, url, List.of(url.getPort(), plan.peerPort(id)), options);
     }
 
     private Member simulator(String name, URI url) {

@@ -1,5 +1,7 @@
 package larkspur.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.URI;
@@ -57,6 +59,18 @@ record Member(Path clusterDir, String name, URI url, List<Integer> ports, List<S
         return Launcher.detached(Launcher.command(arguments()))
                 .redirectOutput(Redirect.appendTo(log().toFile()))
                 .start();
+    }
+
+    /** The last line of its log past this offset, without a stack trace. */
+    String lastWords(long logOffset) throws IOException {
+        try (var log = Files.newInputStream(log())) {
+            log.skipNBytes(logOffset);
+            return new String(log.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
+                    .map(line -> line.split(" \\| at ", 2)[0])
+                    .reduce("it logged nothing", (_, later) -> later);
+        }
     }
 
     ClusterFile.Entry entry() {

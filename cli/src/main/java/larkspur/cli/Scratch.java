@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +18,28 @@ final class Scratch implements AutoCloseable {
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
     private final Path dir;
     private volatile boolean signalled;
+    private boolean kept;
 
-    Scratch(String prefix) throws IOException {
+    /** A command's work, which gives its exit code. */
+    interface Use {
+        int run(Scratch scratch) throws IOException, InterruptedException;
+    }
+
+    static int within(String prefix, Use use) throws IOException, InterruptedException {
+        try (var scratch = new Scratch(prefix)) {
+            try {
+                return use.run(scratch);
+            } catch (IOException | InterruptedException | RuntimeException e) {
+                if (scratch.signalled) {
+                    scratch.kept = false;
+                    throw new Failure("interrupted; everything is stopped and removed", e);
+                }
+                throw e;
+            }
+        }
+    }
+
+    private Scratch(String prefix) throws IOException {
         Thread owner = Thread.currentThread();
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             signalled = true;
@@ -40,8 +59,9 @@ final class Scratch implements AutoCloseable {
         return dir;
     }
 
-    boolean signalled() {
-        return signalled;
+    /** Whether the folder outlasts the command, as evidence. */
+    void keep(boolean keep) {
+        kept = keep;
     }
 
     @Override
@@ -50,10 +70,8 @@ final class Scratch implements AutoCloseable {
             List<ProcessHandle> children = ProcessHandle.current().children().toList();
             children.forEach(ProcessHandle::destroyForcibly);
             children.forEach(child -> child.onExit().join());
-            try (var paths = Files.walk(dir)) {
-                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-                    Files.delete(path);
-                }
+            if (!kept) {
+                Disks.delete(dir);
             }
         } finally {
             closed.complete(true);

@@ -1,9 +1,6 @@
 package larkspur.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +41,7 @@ final class Startup implements AutoCloseable {
                         .formatted(
                                 member.name(),
                                 process.exitValue(),
-                                lastWords(member, entry.getValue().logOffset()),
+                                member.lastWords(entry.getValue().logOffset()),
                                 member.log()));
             }
         }
@@ -61,17 +58,5 @@ final class Startup implements AutoCloseable {
     public void close() {
         started.values().forEach(each -> each.process().destroyForcibly());
         started.values().forEach(each -> each.process().onExit().join());
-    }
-
-    private static String lastWords(Member member, long logOffset) throws IOException {
-        try (var log = Files.newInputStream(member.log())) {
-            log.skipNBytes(logOffset);
-            List<String> lines = new String(log.readAllBytes(), UTF_8)
-                    .lines()
-                    .filter(line -> !line.isBlank() && !line.startsWith("\t"))
-                    .map(line -> line.split(" \\| at ", 2)[0])
-                    .toList();
-            return lines.isEmpty() ? "it logged nothing" : lines.getLast();
-        }
     }
 }

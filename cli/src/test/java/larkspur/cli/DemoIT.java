@@ -6,13 +6,14 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** {@code demo} and {@code chaos}, which bring their own cluster and take it away again. */
 class DemoIT {
     @TempDir
     Path temp;
 
     @Test
     void theSalePassesAndLeavesNothingBehind() throws Exception {
-        Run demo = Run.of(demo(), "").succeeded();
+        Run demo = Run.of(command("demo"), "").succeeded();
 
         assertThat(demo.out()).containsSubsequence("goes down", "is back", "SIGKILL", "starts again", "PASSED");
         assertNothingIsLeft();
@@ -20,7 +21,7 @@ class DemoIT {
 
     @Test
     void aSignalLeavesNothingBehind() throws Exception {
-        Process demo = demo().redirectErrorStream(true).start();
+        Process demo = command("demo").redirectErrorStream(true).start();
         try (var output = demo.inputReader()) {
             boolean saleBegan = output.lines().anyMatch(line -> line.contains("goes down"));
             demo.toHandle().destroy();
@@ -31,8 +32,19 @@ class DemoIT {
         assertNothingIsLeft();
     }
 
-    private ProcessBuilder demo() {
-        var command = Run.command("demo");
+    @Test
+    void aShortChaosPassesAndLeavesNothingBehind() throws Exception {
+        Run chaos = Run.of(command("chaos", "--seed=1", "--rate=50", "--faults=mute,freeze,roll-back,corrupt-log"), "")
+                .succeeded();
+
+        assertThat(chaos.out())
+                .containsSubsequence("The schedule of seed 1", "LONGEST STALL", "P1", "PASSED")
+                .containsPattern("mute +\\d+\\.\\d+ s");
+        assertNothingIsLeft();
+    }
+
+    private ProcessBuilder command(String... arguments) {
+        var command = Run.command(arguments);
         command.environment().put("LARKSPUR_JAVA_OPTS", "-Djava.io.tmpdir=" + temp);
         return command;
     }

@@ -1,0 +1,211 @@
+package larkspur.cli;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import larkspur.load.history.History;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+
+@Command(
+        name = "chaos",
+        sortOptions = false,
+        description = "Play a seeded schedule of faults on a cluster of its own, under load, and check every order.")
+final class ChaosCommand implements Callable<Integer> {
+    private static final int FEWEST_NODES = 3;
+    private static final int MOST_NODES = 24;
+    private static final int MOST_ROUNDS = 20;
+    private static final int HIGHEST_RATE = 10_000;
+    private static final int SEEDS = 1_000_000;
+    /** Lets leaders return, and shows that orders flow, before the next fault takes the blame for a stall. */
+    private static final Duration CALM = Duration.ofSeconds(3);
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Draws the schedule. Default: a new one.")
+    private long seed = new Random().nextInt(SEEDS);
+
+    @Option(
+            names = "--faults",
+            split = "[,\\s]+",
+            splitSynopsisLabel = ",",
+            paramLabel = "FAULT",
+            converter = FaultName.class,
+            description = "Default: all of ${COMPLETION-CANDIDATES}.")
+    private @Nullable List<Fault> faults;
+
+    @Option(names = "--rounds", paramLabel = "N", description = "Each plays every fault once. Default: 1.")
+    private int rounds = 1;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "At the start. Default: " + FEWEST_NODES + ".")
+    private int nodes = FEWEST_NODES;
+
+    @Option(names = "--rate", paramLabel = "R", description = "Orders a second. Default here: ${DEFAULT-VALUE}.")
+    private long rate = DemoCommand.ORDERS_A_SECOND;
+
+    @Option(names = "--port", paramLabel = "PORT", description = "The first of 200 ports. Default: any that are free.")
+    private @Nullable Integer port;
+
+    @Option(names = "--keep", description = "Keep the logs, data and history also if all is well.")
+    private boolean keep;
+
+    @Option(names = "--dry-run", description = "Only show the schedule.")
+    private boolean dryRun;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        requireWithin("--nodes", nodes, FEWEST_NODES, MOST_NODES);
+        requireWithin("--rounds", rounds, 1, MOST_ROUNDS);
+        requireWithin("--rate", rate, 1, HIGHEST_RATE);
+        List<Blow> schedule = Blow.schedule(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
+        PrintWriter out = spec.commandLine().getOut();
+        out.printf("The schedule of seed %d:%n%n", seed);
+        var table = new Table("#", "FAULT", "");
+        IntStream.range(0, schedule.size())
+                .forEach(i -> table.add(
+                        i + 1, schedule.get(i).fault(), schedule.get(i).describe()));
+        table.print(out);
+        return dryRun ? ExitCode.OK : Scratch.within("larkspur-chaos-", scratch -> run(schedule, scratch, out));
+    }
+
+    private int run(List<Blow> schedule, Scratch scratch, PrintWriter out) throws IOException, InterruptedException {
+        Path dir = scratch.dir();
+        ClusterPlan plan = plan();
+        var cluster = new LocalCluster(dir, plan, Optional.empty());
+        out.printf("%nStarting %d nodes and both providers in %s, which stays if anything fails.%n", nodes, dir);
+        scratch.keep(true);
+        try (var cables = new Cables()) {
+            for (int node = 0; node < nodes; node++) {
+                cables.connect(node, plan.peerPort(node));
+            }
+            cluster.up(out);
+            var fleet = new Fleet(cluster, nodes);
+            List<Instant> times = play(schedule, new Havoc(cluster, plan, fleet, cables), dir, out);
+            reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), out);
+
+            out.println();
+            Process verify = Launcher.larkspur("verify", "--dir=" + dir)
+                    .redirectOutput(Redirect.INHERIT)
+                    .start();
+            while (verify.isAlive()) {
+                fleet.pause(Duration.ofMillis(100));
+            }
+            out.println();
+            if (fleet.restarts() > 0) {
+                out.printf("Halts of a node with a damaged disk, each followed by a restart: %d%n", fleet.restarts());
+            }
+            fleet.surprises().forEach(out::println);
+            boolean passed = verify.exitValue() == 0 && fleet.surprises().isEmpty();
+            scratch.keep(keep || !passed);
+            out.println(
+                    passed
+                            ? "PASSED: every promise held through %d faults (seed %d).".formatted(schedule.size(), seed)
+                            : "FAILED with seed %d. The logs, data and history are in %s".formatted(seed, dir));
+            return passed ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    /** Returns when each blow began, and when the last was over. */
+    private List<Instant> play(List<Blow> schedule, Havoc havoc, Path dir, PrintWriter out)
+            throws IOException, InterruptedException {
+        // How long the faults take depends on the machine, so the load is ended by hand.
+        Path log = dir.resolve("logs/load.log");
+        Process load = Launcher.larkspur("load", "--dir=" + dir, "--rate=" + rate, "--duration=24h")
+                .redirectOutput(log.toFile())
+                .start();
+        Fleet fleet = havoc.fleet();
+        Api api = havoc.cluster().api();
+        fleet.await(
+                "the first order",
+                () -> !load.isAlive()
+                        || api.get("/v1/cluster").at("/backlog/accepted").asLong() > 0);
+        out.printf("Offering %,d orders a second of `flash`.%n%n", rate);
+        fleet.pause(CALM);
+        List<Instant> times = new ArrayList<>(List.of(Instant.now()));
+        for (Blow blow : schedule) {
+            out.printf(
+                    "%4d s  %d. %s%n",
+                    Duration.between(times.getFirst(), times.getLast()).toSeconds(), times.size(), blow.describe());
+            havoc.deal(blow);
+            fleet.pause(CALM);
+            times.add(Instant.now());
+            if (!load.isAlive()) {
+                throw new Failure("the load has ended early; see " + log);
+            }
+        }
+        load.toHandle().destroy();
+        fleet.await("the load to end", () -> !load.isAlive());
+        return times;
+    }
+
+    private static void reportStalls(
+            List<Blow> schedule, List<Instant> times, List<Stalls.Stall> all, PrintWriter out) {
+        var table = new Table("#", "FAULT", "LONGEST STALL OF ACCEPTS", "SHARDS THAT STALLED OVER 0.5 s");
+        for (int i = 0; i < schedule.size(); i++) {
+            List<Stalls.Stall> stalls = Stalls.beginningIn(all, times.get(i), times.get(i + 1));
+            table.add(
+                    i + 1,
+                    schedule.get(i).fault(),
+                    stalls.stream()
+                            .map(Stalls.Stall::length)
+                            .max(Comparator.naturalOrder())
+                            .map(longest -> String.format(Locale.ROOT, "%.2f s", longest.toMillis() / 1000.0))
+                            .orElse("nothing was accepted"),
+                    stalls.stream()
+                            .filter(stall -> stall.length().compareTo(Stalls.NOTICED) > 0)
+                            .map(Stalls.Stall::shard)
+                            .distinct()
+                            .count());
+        }
+        out.println();
+        table.print(out);
+    }
+
+    private ClusterPlan plan() {
+        var plain = port == null ? ClusterPlan.onFreePorts(nodes) : new ClusterPlan(nodes, port, nodes, Map.of());
+        String peers = IntStream.range(0, nodes)
+                .mapToObj(node -> Cables.HOST + ":" + plain.peerPort(node))
+                .collect(Collectors.joining(","));
+        return new ClusterPlan(nodes, plain.port(), plain.shards(), Map.of("--peers", peers));
+    }
+
+    private void requireWithin(String option, long value, long least, long most) {
+        if (value < least || value > most) {
+            throw new ParameterException(
+                    spec.commandLine(), "%s must be %d to %d, not %d".formatted(option, least, most, value));
+        }
+    }
+
+    static final class FaultName implements ITypeConverter<Fault> {
+        @Override
+        public Fault convert(String typed) {
+            return Arrays.stream(Fault.values())
+                    .filter(fault -> fault.toString().equalsIgnoreCase(typed.replace('_', '-')))
+                    .findFirst()
+                    .orElseThrow(() -> new TypeConversionException(
+                            "'" + typed + "' is not one of " + Arrays.toString(Fault.values())));
+        }
+    }
+}

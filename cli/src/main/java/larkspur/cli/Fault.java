@@ -1,0 +1,41 @@
+package larkspur.cli;
+
+import java.util.Locale;
+
+/** What {@code chaos} can do to a cluster. In a description, A, B and C are three nodes and T is a time. */
+enum Fault {
+    KILL("A gets SIGKILL, and starts again after T"),
+    TERMINATE("A gets SIGTERM, and starts again after T"),
+    ROLLING_RESTART("each node in turn gets SIGTERM and starts again"),
+    KILL_ALL("all nodes get SIGKILL at once, and start again"),
+    FREEZE("A is frozen for T"),
+    CUT_OFF("A is cut off from the other nodes for T"),
+    MUTE("no node hears A for T"),
+    DEAFEN("A hears no node for T"),
+    CUT_LINK("A and B can't reach each other for T"),
+    WIPE("A gets SIGKILL, and starts on an empty disk"),
+    ROLL_BACK("A gets SIGKILL, and starts on a copy of its disk that is T old"),
+    LOSE_WITNESS("B is cut off for T; then C dies, and A returns with an old disk before C does"),
+    CORRUPT_LOG("A gets SIGKILL, and starts with bits flipped in its log"),
+    CORRUPT_ROWS("A gets SIGKILL, and starts with bits flipped in its rows"),
+    PAYMENT_DOWN("the payment provider refuses every call for T"),
+    WAREHOUSE_DOWN("the warehouse answers no call for T"),
+    PROVIDERS_MISBEHAVE("both providers lose, delay and garble answers for T");
+
+    final String description;
+
+    Fault(String description) {
+        this.description = description;
+    }
+
+    /** Whether node A can no longer be trusted to hold what it acknowledged. */
+    boolean losesDisk() {
+        return this == WIPE || this == ROLL_BACK || this == LOSE_WITNESS || this == CORRUPT_LOG || this == CORRUPT_ROWS;
+    }
+
+    /** As it is typed. */
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,145 @@
+package larkspur.cli;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Deals blows. Each ends with every node ready again, so that only one disk is ever lost at a time. */
+record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables) {
+    /** A reset ends every call on its connection, so it is kept rarer. */
+    private static final String MISBEHAVIOUR = Stream.of(
+                    "refuse", "hang", "lose_reply", "late", "saved_error", "garbage", "slow")
+            .map("{\"fault\": \"%s\", \"share\": 0.03}"::formatted)
+            .collect(Collectors.joining(", ", "[", ", {\"fault\": \"reset\", \"share\": 0.002}]"));
+
+    /** Long enough for two nodes to start, elect a leader and answer shoppers, if they wrongly could. */
+    private static final Duration WITHOUT_WITNESS = Duration.ofSeconds(8);
+
+    void deal(Blow blow) throws IOException, InterruptedException {
+        workOf(blow).run();
+        fleet.awaitReady();
+    }
+
+    private Work workOf(Blow blow) {
+        int a = blow.nodes().get(0);
+        int b = blow.nodes().get(1);
+        return switch (blow.fault()) {
+            case KILL -> () -> crash(List.of(a), () -> fleet.pause(blow.time()));
+            case TERMINATE -> () -> restart(a, blow.time());
+            case ROLLING_RESTART ->
+                () -> {
+                    for (int node : blow.nodes()) {
+                        restart(node, Duration.ZERO);
+                        fleet.awaitReady();
+                    }
+                };
+            case KILL_ALL -> () -> crash(blow.nodes(), () -> {});
+            case FREEZE -> () -> fleet.freeze(a, () -> fleet.pause(blow.time()));
+            case CUT_OFF -> () -> cut(blow, (from, to) -> from == a || to == a);
+            case MUTE -> () -> cut(blow, (from, _) -> from == a);
+            case DEAFEN -> () -> cut(blow, (_, to) -> to == a);
+            case CUT_LINK -> () -> cut(blow, (from, to) -> (from == a && to == b) || (from == b && to == a));
+            case WIPE -> () -> crash(List.of(a), () -> Disks.delete(disk(a)));
+            case ROLL_BACK ->
+                () -> {
+                    backUp(a);
+                    fleet.pause(blow.time());
+                    crash(List.of(a), () -> restore(a));
+                };
+            case LOSE_WITNESS -> () -> loseWitness(a, b, blow.nodes().get(2), blow.time());
+            case CORRUPT_LOG -> () -> corrupt(a, "log/*.log", blow);
+            case CORRUPT_ROWS -> () -> corrupt(a, "**/*.sst", blow);
+            case PAYMENT_DOWN -> () -> trouble(blow, "[{\"fault\": \"refuse\"}]", plan.paymentUrl());
+            case WAREHOUSE_DOWN -> () -> trouble(blow, "[{\"fault\": \"hang\"}]", plan.warehouseUrl());
+            case PROVIDERS_MISBEHAVE -> () -> trouble(blow, MISBEHAVIOUR, plan.paymentUrl(), plan.warehouseUrl());
+        };
+    }
+
+    private void crash(List<Integer> nodes, Work meanwhile) throws IOException, InterruptedException {
+        fleet.kill(nodes);
+        meanwhile.run();
+        for (int node : nodes) {
+            fleet.start(node);
+        }
+    }
+
+    private void restart(int node, Duration away) throws IOException, InterruptedException {
+        fleet.terminate(node);
+        fleet.pause(away);
+        fleet.start(node);
+    }
+
+    private void cut(Blow blow, Cables.Links links) throws IOException, InterruptedException {
+        cables.cut(links);
+        fleet.pause(blow.time());
+        cables.mend(new Random(blow.seed()).nextBoolean());
+    }
+
+    /** Two nodes accept orders alone. One dies, and the other forgets them and meets the node that never heard. */
+    private void loseWitness(int forgetful, int behind, int dead, Duration alone)
+            throws IOException, InterruptedException {
+        backUp(forgetful);
+        cables.cut((from, to) -> from == behind || to == behind);
+        fleet.pause(alone);
+        crash(List.of(dead), () -> {
+            crash(List.of(forgetful), () -> {
+                cables.mend(true);
+                restore(forgetful);
+            });
+            fleet.await(
+                    "node " + forgetful + " to start",
+                    () -> Api.isOk(cluster.node(forgetful).url().resolve("/healthz")));
+            fleet.pause(WITHOUT_WITNESS);
+        });
+    }
+
+    /** A fault that found nothing to damage would pass for one that was survived. */
+    private void corrupt(int node, String files, Blow blow) throws IOException, InterruptedException {
+        var random = new Random(blow.seed());
+        fleet.await("node " + node + " to write " + files, () -> Disks.holds(disk(node), files));
+        fleet.markDamaged(node);
+        crash(List.of(node), () -> {
+            boolean damaged = false;
+            for (Path file : Disks.find(disk(node), files)) {
+                damaged |= Disks.flipBit(file, random);
+            }
+            if (!damaged) {
+                throw new Failure("node " + node + " has nothing to damage in " + files);
+            }
+        });
+    }
+
+    private void trouble(Blow blow, String rules, URI... providers) throws IOException, InterruptedException {
+        for (URI provider : providers) {
+            Api.put(provider.resolve("/sim/faults"), rules);
+        }
+        fleet.pause(blow.time());
+        for (URI provider : providers) {
+            Api.put(provider.resolve("/sim/faults"), "[]");
+        }
+    }
+
+    /** Frozen, so that the copy is of one moment, as a volume's snapshot is. */
+    private void backUp(int node) throws IOException, InterruptedException {
+        fleet.freeze(node, () -> Disks.copy(disk(node), backup(node)));
+    }
+
+    private void restore(int node) throws IOException {
+        Disks.delete(disk(node));
+        Files.move(backup(node), disk(node));
+    }
+
+    private Path disk(int node) {
+        return cluster.node(node).dataDir();
+    }
+
+    private Path backup(int node) {
+        return disk(node).resolveSibling("backup");
+    }
+}

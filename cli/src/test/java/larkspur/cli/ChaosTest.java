@@ -1,0 +1,65 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Place;
+import org.junit.jupiter.api.Test;
+
+/** The parts of {@code chaos} that need no processes. */
+class ChaosTest {
+    private static final List<Fault> ALL = List.of(Fault.values());
+
+    @Test
+    void aSeedGivesOneScheduleWithEveryFault() {
+        List<Blow> schedule = Blow.schedule(7, 3, ALL, 2);
+
+        assertThat(schedule).isEqualTo(Blow.schedule(7, 3, ALL, 2)).isNotEqualTo(Blow.schedule(8, 3, ALL, 2));
+        assertThat(schedule).extracting(Blow::fault).containsAll(ALL);
+        assertThat(schedule).extracting(Blow::describe).noneMatch(text -> text.matches(".*\\b[ABCT]\\b.*"));
+    }
+
+    @Test
+    void noOtherDiskIsLostWhileDamagedRowsMayLieUnread() {
+        for (int seed = 0; seed < 200; seed++) {
+            Integer damaged = null;
+            for (Blow blow : Blow.schedule(seed, 4, ALL, 3)) {
+                if (blow.fault().losesDisk()) {
+                    int node = blow.nodes().getFirst();
+                    assertThat(damaged).as("seed %d", seed).isIn(null, node);
+                    damaged = switch (blow.fault()) {
+                        case CORRUPT_ROWS -> (Integer) node;
+                        case WIPE -> null;
+                        default -> damaged;
+                    };
+                }
+            }
+        }
+    }
+
+    @Test
+    void aStallRunsFromTheFirstUnansweredOrderToTheNextAcceptedOne() {
+        var stalls = new Stalls(1);
+        stalls.add(place(0, 10, 202));
+        // Nobody orders for a while, which is no stall.
+        stalls.add(place(5000, 5001, 503));
+        stalls.add(place(5500, 9000, 0));
+        stalls.add(place(6400, 6500, 202));
+
+        assertThat(stalls.all())
+                .extracting(Stalls.Stall::length)
+                .containsExactly(Duration.ofMillis(10), Duration.ofMillis(1500));
+    }
+
+    private static Exchange place(long sentMillis, long answeredMillis, int status) {
+        return Exchange.newBuilder()
+                .setCustomer("alice")
+                .setPlace(Place.getDefaultInstance())
+                .setSentMicros(sentMillis * 1000)
+                .setAnsweredMicros(answeredMillis * 1000)
+                .setHttpStatus(status)
+                .build();
+    }
+}
