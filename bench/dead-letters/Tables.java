@@ -10,14 +10,16 @@ void main(String[] dataDir) throws Exception {
     for (File store : new File(dataDir[0], "stores").listFiles()) {
         try (RocksDB db = RocksDB.openReadOnly(store + "/rows");
                 RocksIterator rows = db.newIterator()) {
-            for (char name = 'A'; name <= 'z'; name++) {
+            for (int first = 1; first < 255; first++) {
+                // As larkspur.saga.TableByte lays them out.
+                char name = "BCFHINOPTabcdefghijklmnopqrstuvwxyz".charAt((first - 1) % 35);
                 long[] sums = tables.computeIfAbsent(name, _ -> new long[3]);
-                byte[] start = {(byte) name};
-                for (rows.seek(start); name != 'o' && rows.isValid() && rows.key()[0] == name; rows.next()) {
+                byte[] start = {(byte) first};
+                for (rows.seek(start); name != 'o' && rows.isValid() && rows.key()[0] == start[0]; rows.next()) {
                     sums[0]++;
                     sums[1] += rows.key().length + rows.value().length;
                 }
-                Range range = new Range(new Slice(start), new Slice(new byte[] {(byte) (name + 1)}));
+                Range range = new Range(new Slice(start), new Slice(new byte[] {(byte) (first + 1)}));
                 sums[2] += db.getApproximateSizes(List.of(range), SizeApproximationFlag.INCLUDE_FILES)[0];
             }
         }

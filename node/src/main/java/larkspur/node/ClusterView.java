@@ -38,7 +38,7 @@ record ClusterView(
     @Override
     public List<Integer> nodesOf(int shard) {
         StoreId store = new StoreId(Intake.NAME, shard);
-        return Stream.concat(Stream.of(saga.leaderOf(store)), placement.nodesOf(store).stream())
+        return Stream.concat(Stream.of(saga.leaderOf(store)), placement.nodesOf(placement.groupOf(store)).stream())
                 .distinct()
                 .toList();
     }

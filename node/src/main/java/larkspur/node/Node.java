@@ -6,6 +6,7 @@ import larkspur.api.Cluster;
 import larkspur.intake.Intake;
 import larkspur.payment.Payment;
 import larkspur.providers.HttpProvider;
+import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Caller;
 import larkspur.saga.Participant;
@@ -62,7 +63,14 @@ public final class Node {
         Reports reports = new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate));
         Cluster cluster =
                 new ClusterView(settings, placement, saga, saga.requestsTo(intake, strain.overloaded()), reports);
-        saga.start();
+        for (int shard = 0; shard < placement.shards(); shard++) {
+            for (StoreId group : placement.groupsOf(shard)) {
+                List<Integer> nodes = placement.nodesOf(group);
+                if (nodes.contains(world.node())) {
+                    stores.open(group, nodes, store -> saga.lead(group, store));
+                }
+            }
+        }
         return cluster;
     }
 

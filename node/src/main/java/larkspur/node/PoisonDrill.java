@@ -27,6 +27,11 @@ record PoisonDrill(Caller service, String customer) implements Caller {
     }
 
     @Override
+    public int number() {
+        return service.number();
+    }
+
+    @Override
     public Set<Integer> publishes() {
         return service.publishes();
     }

@@ -11,7 +11,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import larkspur.api.Cluster;
 import larkspur.intake.v1.Reply;
@@ -21,6 +20,7 @@ import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
 import larkspur.saga.Surroundings;
+import larkspur.saga.TableByte;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
@@ -33,10 +33,13 @@ final class LoneNode {
     private static final int BACKLOG_LIMIT = 8;
     static final Duration RETRY_BUDGET = Duration.ofSeconds(20);
     private static final Instant START = Instant.parse("2027-01-05T12:00:00Z");
+    /** By number. */
+    private static final List<String> SERVICES = List.of("payment", "stock", "shipping", "intake");
+
     private static final HexFormat HEX = HexFormat.of();
 
     private final Simulation simulation = new Simulation(1);
-    private final Map<String, Store> led = new TreeMap<>();
+    private Store led;
     private Cluster cluster;
 
     /** @param providers answers a call, or returns null to let it hang */
@@ -53,7 +56,7 @@ final class LoneNode {
                             new Strain(() -> false, () -> false));
                 })
                 .start(0);
-        simulation.runUntil(() -> led.size() == NodeSettings.SERVICES.size(), Duration.ofMinutes(1));
+        simulation.runUntil(() -> led != null, Duration.ofMinutes(1));
     }
 
     void run(Duration time) {
@@ -70,16 +73,16 @@ final class LoneNode {
 
     List<String> rows() {
         List<String> rows = new ArrayList<>();
-        led.forEach((service, store) -> {
-            for (int table = 'A'; table <= 'z'; table++) {
-                ByteString name = Bytes.ofByte(table);
-                store.scan(
+        for (String service : SERVICES) {
+            for (char table : TableByte.TABLES.toCharArray()) {
+                ByteString name = firstByte(service, table);
+                led.scan(
                         name,
                         name.concat(Bytes.of(-1, -1)),
-                        (key, value) -> rows.add(
-                                String.join(" ", service, name.toStringUtf8(), hex(key.substring(1)), hex(value))));
+                        (key, value) ->
+                                rows.add(String.join(" ", service, "" + table, hex(key.substring(1)), hex(value))));
             }
-        });
+        }
         return rows;
     }
 
@@ -90,10 +93,9 @@ final class LoneNode {
                 stores.open(id, nodes, store -> {
                     rows.stream()
                             .map(row -> row.split(" "))
-                            .filter(row -> row[0].equals(id.service()))
-                            .forEach(row ->
-                                    store.put(ByteString.copyFromUtf8(row[1]).concat(bytes(row[2])), bytes(row[3])));
-                    led.put(id.service(), store);
+                            .forEach(row -> store.put(
+                                    firstByte(row[0], row[1].charAt(0)).concat(bytes(row[2])), bytes(row[3])));
+                    led = store;
                     return onLeading.apply(store);
                 });
             }
@@ -141,6 +143,10 @@ final class LoneNode {
                 KEY_WINDOW,
                 Duration.ofSeconds(10),
                 poisonCustomer);
+    }
+
+    private static ByteString firstByte(String service, char table) {
+        return Bytes.ofByte(TableByte.of(SERVICES.indexOf(service), table));
     }
 
     private static String hex(ByteString bytes) {

@@ -11,6 +11,9 @@ public interface Service {
     /** Also names its stores, so it never changes. */
     String name();
 
+    /** From 0 to 6, and no other service's. It is in the key of each of its rows, so it never changes. */
+    int number();
+
     /** The types of event that it may publish. It never learns who reacts to them. */
     Set<Integer> publishes();
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
-import larkspur.replication.Store;
+import larkspur.rules.Rows;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
@@ -19,7 +19,7 @@ final class Effects implements Transaction {
     private record Write(@Nullable ByteString value, boolean fresh) {}
 
     private final Reign reign;
-    private final Store store;
+    private final Rows store;
     private final Map<ByteString, Write> writes = new LinkedHashMap<>(8);
     private final List<Runnable> afterWrites = new ArrayList<>();
     private final List<ByteString> awaited = new ArrayList<>();
@@ -27,7 +27,7 @@ final class Effects implements Transaction {
 
     Effects(Reign reign) {
         this.reign = reign;
-        this.store = reign.store();
+        this.store = reign.rows();
         this.wallMillis = reign.world().wallClock().millis();
     }
 

@@ -7,6 +7,9 @@ import larkspur.replication.StoreId;
 public interface Placement {
     int shards();
 
-    /** The nodes that hold a store's replicas, with the preferred leader first. */
-    List<Integer> nodesOf(StoreId store);
+    /** The Raft group that holds a service's store. It may hold other services' stores of that shard too, and never changes. */
+    StoreId groupOf(StoreId store);
+
+    /** The nodes that hold a group's replicas, with the preferred leader first. They may change at any time. */
+    List<Integer> nodesOf(StoreId group);
 }

@@ -1,6 +1,7 @@
 package larkspur.saga;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import larkspur.platform.Network.Topic;
 import larkspur.replication.StoreId;
@@ -31,17 +32,23 @@ final class Post {
     }
 
     Leadership leadership(StoreId store) {
-        Leadership known = stores.leadership(store);
-        Leadership heard = hearsay.get(store);
+        StoreId group = placement.groupOf(store);
+        Leadership known = stores.leadership(group);
+        Leadership heard = hearsay.get(group);
         if (known != null && (heard == null || known.term() >= heard.term())) {
             return known;
         }
-        return heard != null ? heard : new Leadership(placement.nodesOf(store).getFirst(), 0);
+        List<Integer> nodes = placement.nodesOf(group);
+        if (heard != null && nodes.contains(heard.node())) {
+            return heard;
+        }
+        hearsay.remove(group);
+        return known != null ? known : new Leadership(nodes.getFirst(), 0);
     }
 
     /** The store has been silent, or has turned something down: asks its replicas who leads. */
     void doubt(StoreId store) {
-        for (int node : placement.nodesOf(store)) {
+        for (int node : placement.nodesOf(placement.groupOf(store))) {
             if (node != world.node()) {
                 send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
             }
@@ -59,21 +66,24 @@ final class Post {
         }
     }
 
+    private void hear(StoreId group, Leader leader) {
+        if (placement.nodesOf(group).contains(leader.getNode())) {
+            Leadership news = new Leadership(leader.getNode(), leader.getTerm());
+            hearsay.merge(group, news, (old, _) -> news.term() >= old.term() ? news : old);
+        }
+    }
+
     private void receive(int from, SagaMessage message) {
         StoreId store = new StoreId(message.getService(), message.getShard());
         if (message.hasWhoLeads()) {
-            Leadership known = stores.leadership(store);
+            Leadership known = stores.leadership(placement.groupOf(store));
             if (known != null) {
                 Leader.Builder leader =
                         Leader.newBuilder().setNode(known.node()).setTerm(known.term());
                 send(from, store, SagaMessage.newBuilder().setLeader(leader));
             }
         } else if (message.hasLeader()) {
-            hearsay.merge(
-                    store,
-                    new Leadership(
-                            message.getLeader().getNode(), message.getLeader().getTerm()),
-                    (old, news) -> news.term() >= old.term() ? news : old);
+            hear(placement.groupOf(store), message.getLeader());
         } else {
             receiver.receive(from, store, message);
         }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One service at work on one store, for one term of leadership. All that it keeps in memory can be read again from the
  * store, and dies with the term.
  */
-final class Reign implements Store.Leader {
+final class Reign {
     private static final Duration BUSY_UPKEEP_PERIOD = Duration.ofMillis(10);
     private static final Duration CLOCK_AGE_WHEN_BUSY = Duration.ofMillis(250);
     private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
@@ -41,7 +41,7 @@ final class Reign implements Store.Leader {
         this.world = world;
         this.id = id;
         this.store = store;
-        this.rows = new StoreRows(store);
+        this.rows = new StoreRows(store, participant.service().number());
         this.service = participant.service();
         this.clock = new StoreClock(world.loop(), rows);
         this.failures = new Failures(world.loop(), id);
@@ -75,8 +75,7 @@ final class Reign implements Store.Leader {
         }
     }
 
-    @Override
-    public void sealing() {
+    void sealing() {
         // What the two write here joins this entry, so they need not ask for another.
         sealRequested = true;
         if (dispatcher != null) {
@@ -89,8 +88,7 @@ final class Reign implements Store.Leader {
         sealRequested = false;
     }
 
-    @Override
-    public void deposed() {
+    void deposed() {
         current = false;
         if (dispatcher != null) {
             dispatcher.deposed();

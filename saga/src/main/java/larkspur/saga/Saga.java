@@ -2,10 +2,12 @@ package larkspur.saga;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Answerer;
@@ -13,13 +15,12 @@ import larkspur.rules.Service;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
 
-/** One node's part in running the services: it opens their stores, and works on those that it leads. Use it on the loop. */
+/** One node's part in running the services: it works on the stores that it leads, and reaches the others. Use it on the loop. */
 public final class Saga {
     /** How often waiting work is looked at again when nothing else prompts it. */
     static final Duration UPKEEP_PERIOD = Duration.ofMillis(100);
 
     private final Surroundings world;
-    private final Stores stores;
     private final Placement placement;
     private final List<Participant> participants;
     private final Post post;
@@ -27,8 +28,14 @@ public final class Saga {
     private final Map<String, Requests<?, ?>> desks = new HashMap<>();
 
     public Saga(Surroundings world, Stores stores, Placement placement, List<Participant> participants) {
+        if (participants.stream()
+                        .map(each -> each.service().number())
+                        .distinct()
+                        .count()
+                < participants.size()) {
+            throw new IllegalArgumentException("two services have the same number");
+        }
         this.world = world;
-        this.stores = stores;
         this.placement = placement;
         this.participants = List.copyOf(participants);
         this.post = new Post(world, stores, placement, this::receive);
@@ -47,21 +54,18 @@ public final class Saga {
         return requests;
     }
 
-    public void start() {
-        for (int shard = 0; shard < placement.shards(); shard++) {
-            for (Participant participant : participants) {
-                StoreId id = new StoreId(participant.service().name(), shard);
-                List<Integer> nodes = placement.nodesOf(id);
-                if (nodes.contains(world.node())) {
-                    stores.open(id, nodes, store -> {
-                        Reign reign =
-                                new Reign(world, post, id, store, participant, subscribersOf(participant.service()));
-                        reigns.put(id, reign);
-                        return reign;
-                    });
-                }
+    /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#open}. */
+    public Store.Leader lead(StoreId group, Store store) {
+        List<Reign> begun = new ArrayList<>();
+        for (Participant participant : participants) {
+            StoreId id = new StoreId(participant.service().name(), group.shard());
+            if (placement.groupOf(id).equals(group)) {
+                Reign reign = new Reign(world, post, id, store, participant, subscribersOf(participant.service()));
+                reigns.put(id, reign);
+                begun.add(reign);
             }
         }
+        return new Term(begun);
     }
 
     /** The node that is believed to lead a store. */

@@ -13,7 +13,7 @@ import larkspur.saga.v1.StoreHeader;
  */
 final class StoreClock {
     private static final Table<StoreHeader> HEADER = new Table<>('H', StoreHeader.getDefaultInstance());
-    private static final int FORMAT = 1;
+    private static final int FORMAT = 2;
 
     private final Loop loop;
     private final Rows rows;

@@ -38,6 +38,11 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
     }
 
     @Override
+    public int number() {
+        return source ? 0 : 1;
+    }
+
+    @Override
     public Set<Integer> publishes() {
         return source ? Set.of(1, 2) : Set.of();
     }

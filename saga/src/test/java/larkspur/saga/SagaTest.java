@@ -34,6 +34,11 @@ class SagaTest {
         }
 
         @Override
+        public StoreId groupOf(StoreId store) {
+            return store;
+        }
+
+        @Override
         public List<Integer> nodesOf(StoreId store) {
             return store.service().equals("source") ? SOURCE_NODES : SINK_NODES;
         }
@@ -219,12 +224,15 @@ class SagaTest {
                     simulation.newRandom());
             Saga saga = new Saga(world, stores, APART, List.of(Participant.of(source), Participant.of(sink)));
             for (Counters service : List.of(source, sink)) {
+                StoreId group = new StoreId(service.name(), 0);
+                if (APART.nodesOf(group).contains(process.node())) {
+                    stores.open(group, APART.nodesOf(group), store -> saga.lead(group, store));
+                }
                 var requests = saga.requestsTo(service, () -> overloaded);
                 if (process.node() == CLIENT) {
                     client.put(service, requests);
                 }
             }
-            saga.start();
         });
         IntStream.rangeClosed(0, CLIENT).forEach(cluster::start);
         simulation.runFor(Duration.ofSeconds(5));

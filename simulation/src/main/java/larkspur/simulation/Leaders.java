@@ -15,6 +15,7 @@ import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
 import larkspur.rules.v1.OutageClock;
+import larkspur.saga.TableByte;
 import larkspur.testkit.SimulatedProcess;
 import org.jspecify.annotations.Nullable;
 
@@ -77,10 +78,7 @@ final class Leaders {
                 stores.open(id, nodes, store -> {
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
                     Term term = new Term(
-                            number,
-                            process,
-                            store,
-                            onLeading.apply(poison.lace(id.service(), plant.store(store, process.loop()))));
+                            number, process, store, onLeading.apply(poison.lace(plant.store(store, process.loop()))));
                     // A node that was frozen may begin to serve a term that is long over.
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
@@ -111,8 +109,10 @@ final class Leaders {
     SortedMap<Character, Integer> rows() {
         SortedMap<Character, Integer> rows = new TreeMap<>();
         for (Term term : newest.values()) {
-            for (char table = 'A'; table <= 'z'; table++) {
-                scan(term, table, (key, _) -> rows.merge((char) key.byteAt(0), 1, Integer::sum) > 0);
+            for (String service : Plan.SERVICES) {
+                for (char table : TableByte.TABLES.toCharArray()) {
+                    scan(term, service, table, (_, _) -> rows.merge(table, 1, Integer::sum) > 0);
+                }
             }
         }
         return rows;
@@ -124,16 +124,16 @@ final class Leaders {
         for (int shard = 0; shard < plan.shards(); shard++) {
             for (String service : Plan.SERVICES) {
                 StoreId id = new StoreId(service, shard);
-                Term term = newest.get(id);
+                Term term = newest.get(plan.groupOf(service, shard));
                 if (term == null || term.deposed || !term.process.isAlive()) {
                     left.add(id + " has no leader");
                     continue;
                 }
-                ByteString outage = term.store.get(Bytes.ofByte('C'));
+                ByteString outage = term.store.get(firstByte(service, 'C'));
                 if (outage != null && Bytes.decode(OutageClock.parser(), outage).getDown()) {
                     left.add(id + " still finds its provider down");
                 }
-                tables.forEach((table, contents) -> scan(term, table, (_, _) -> {
+                tables.forEach((table, contents) -> scan(term, service, table, (_, _) -> {
                     left.add(id + " still has " + contents);
                     return false;
                 }));
@@ -142,8 +142,12 @@ final class Leaders {
         return left;
     }
 
-    private static void scan(Term term, char table, BiPredicate<ByteString, ByteString> visitor) {
-        ByteString from = Bytes.ofByte(table);
+    private static ByteString firstByte(String service, char table) {
+        return Bytes.ofByte(TableByte.of(Plan.SERVICES.indexOf(service), table));
+    }
+
+    private static void scan(Term term, String service, char table, BiPredicate<ByteString, ByteString> visitor) {
+        ByteString from = firstByte(service, table);
         term.store.scan(from, from.concat(Bytes.of(-1, -1)), visitor);
     }
 }

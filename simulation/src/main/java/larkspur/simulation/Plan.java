@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.replication.Limits;
+import larkspur.replication.StoreId;
 
 /**
  * What is fixed for a whole run. Each seed gets only some kinds of fault, because a run with all of them rarely stays up long
@@ -28,7 +29,8 @@ record Plan(
         Duration storm,
         List<Fault> faults) {
 
-    static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
+    /** By number. */
+    static final List<String> SERVICES = List.of("payment", "stock", "shipping", "intake");
 
     /** A node that is away for a few seconds needs a snapshot. */
     private static final Limits TINY_LOG = new Limits(8 << 10, 4, 64 << 10, Duration.ofSeconds(1), 4 << 10, 4 << 20);
@@ -72,6 +74,10 @@ record Plan(
                 kinds);
     }
 
+    StoreId groupOf(String service, int shard) {
+        return new StoreId(serviceNodes.containsKey(service) ? service : "orders", shard);
+    }
+
     List<Integer> nodeNumbers() {
         return numbers(nodes);
     }
@@ -95,6 +101,10 @@ record Plan(
         Map<String, List<Integer>> placed = new TreeMap<>();
         SERVICES.forEach(
                 service -> placed.put(service, dice.shuffled(numbers(nodes)).subList(0, 3)));
+        // Some share a group, and the others have their own.
+        if (dice.chance(0.4)) {
+            placed.keySet().removeIf(_ -> dice.chance(0.6));
+        }
         return placed;
     }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import larkspur.events.OrderRef;
 import larkspur.replication.Store;
+import larkspur.saga.TableByte;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +30,13 @@ final class Poison {
         shares.put(service, share);
     }
 
-    Store lace(String service, Store store) {
+    Store lace(Store store) {
         return new SameStore(store) {
             @Override
             public @Nullable ByteString get(ByteString key) {
-                double share = shares.getOrDefault(service, 0.0);
+                double share = shares.getOrDefault(Plan.SERVICES.get(TableByte.service(key.byteAt(0))), 0.0);
                 if (share > 0
-                        && TABLES.indexOf(key.byteAt(0)) >= 0
+                        && TABLES.indexOf(TableByte.table(key.byteAt(0))) >= 0
                         && key.substring(1).startsWith(CUSTOMER)
                         && dice.chance(share)) {
                     throw new IllegalStateException("a drill");

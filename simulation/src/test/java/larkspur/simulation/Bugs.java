@@ -17,6 +17,7 @@ import larkspur.platform.Network;
 import larkspur.replication.Store;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Envelope;
+import larkspur.saga.TableByte;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import larkspur.verify.checks.Promise;
@@ -47,12 +48,12 @@ enum Bugs implements Plant {
             return new SameStore(store) {
                 @Override
                 public ByteString get(ByteString key) {
-                    return key.byteAt(0) == 'I' ? marks.get(key) : super.get(key);
+                    return TableByte.table(key.byteAt(0)) == 'I' ? marks.get(key) : super.get(key);
                 }
 
                 @Override
                 public void put(ByteString key, ByteString value) {
-                    if (key.byteAt(0) == 'I') {
+                    if (TableByte.table(key.byteAt(0)) == 'I') {
                         marks.put(key, value);
                     } else {
                         super.put(key, value);

@@ -49,6 +49,11 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
+    public int number() {
+        return Step.DONE_VALUE;
+    }
+
+    @Override
     public Set<Integer> publishes() {
         return Events.types(List.of(
                 KindCase.ORDER_PLACED,

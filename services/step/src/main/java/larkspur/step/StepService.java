@@ -49,6 +49,11 @@ public final class StepService implements Caller {
     }
 
     @Override
+    public int number() {
+        return rules.step().getNumber();
+    }
+
+    @Override
     public Set<Integer> publishes() {
         Set<KindCase> kinds = EnumSet.of(STEP_DELAYED, STEP_PARKED, FOLLOW_UP_PARKED, OUTAGE_TICKED);
         kinds.addAll(rules.publishes());

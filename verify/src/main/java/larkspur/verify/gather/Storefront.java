@@ -106,7 +106,11 @@ final class Storefront implements AutoCloseable {
         Map<Integer, String> leaders = new HashMap<>();
         for (JsonNode node : nodes) {
             for (JsonNode replica : node.path("replicas")) {
-                if (replica.path("service").asString("").equals("intake")) {
+                String group = replica.path("service").asString("");
+                // Intake has a group of its own only if it is confined.
+                if (group.equals("intake")
+                        || (group.equals("orders")
+                                && !leaders.containsKey(replica.path("shard").asInt(0)))) {
                     JsonNode leader = nodes.path(replica.path("leader").asInt(-1));
                     leaders.put(
                             replica.path("shard").asInt(0), leader.path("url").asString(""));
