@@ -25,6 +25,7 @@
     <module>api</module>
     <module>node</module>
     <module>simulators</module>
+    <module>client</module>
     <module>load</module>
     <module>verify</module>
     <module>simulation</module>

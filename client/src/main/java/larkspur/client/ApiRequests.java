@@ -1,0 +1,73 @@
+package larkspur.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+
+/** Spells out the storefront's requests. Whatever a caller passes stays inside its own part of the path or its own header. */
+public final class ApiRequests {
+    private final Headers bearer;
+    private final Headers posting;
+
+    public ApiRequests(String storefrontKey) {
+        bearer = Headers.of("authorization", "Bearer " + printable("storefront key", storefrontKey.strip()));
+        posting = bearer.with("content-type", "application/json");
+    }
+
+    public HttpRequest place(String customer, String key, byte[] json) {
+        return HttpRequest.post(
+                orders(customer), posting.with("idempotency-key", printable("idempotency key", key.strip())), json);
+    }
+
+    public HttpRequest read(String customer, String id) {
+        return HttpRequest.get(order(customer, id), bearer);
+    }
+
+    /** The cursor is empty for the first page. */
+    public HttpRequest list(String customer, int limit, String cursor) {
+        return HttpRequest.get(
+                orders(customer) + "?limit=" + limit + (cursor.isEmpty() ? "" : "&cursor=" + escape(cursor)), bearer);
+    }
+
+    HttpRequest awaitChange(Order order, Duration wait) {
+        return HttpRequest.get(
+                order(order.customer(), order.id()) + "?after_version=" + order.version() + "&wait=" + wait.toMillis()
+                        + "ms",
+                bearer);
+    }
+
+    HttpRequest topology() {
+        return HttpRequest.get("/v1/topology", bearer);
+    }
+
+    private static String order(String customer, String id) {
+        return orders(customer) + "/" + segment("order id", id);
+    }
+
+    private static String orders(String customer) {
+        return "/v1/customers/" + segment("customer", customer) + "/orders";
+    }
+
+    private static String segment(String name, String text) {
+        if (text.isEmpty()) {
+            throw new IllegalArgumentException("The " + name + " is empty");
+        }
+        return escape(text);
+    }
+
+    private static String escape(String text) {
+        return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    }
+
+    private static String printable(String name, String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (text.charAt(i) < ' ' || text.charAt(i) > '~') {
+                throw new IllegalArgumentException("The " + name + " may hold only printable ASCII characters");
+            }
+        }
+        return text;
+    }
+}

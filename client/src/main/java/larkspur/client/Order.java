@@ -1,0 +1,71 @@
+package larkspur.client;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An order as one answer showed it. docs/api.md describes each field. */
+public record Order(
+        String id,
+        String customer,
+        long version,
+        Status status,
+        Step step,
+        int replays,
+        int attempt,
+        @Nullable Instant nextAttemptAt,
+        @Nullable String reason,
+        Hold hold,
+        Charge charge,
+        @Nullable String trackingNumber,
+        long total,
+        String currency,
+        Instant acceptedAt,
+        List<Line> lines,
+        Address shipTo,
+        List<Entry> history) {
+
+    /** A stuck order is not final: it moves again if an operator replays or cancels it. */
+    public enum Status {
+        PENDING,
+        STUCK,
+        REPLAYING,
+        CONFIRMED,
+        REJECTED,
+        CANCELLED
+    }
+
+    /** In the order in which they are taken. */
+    public enum Step {
+        PAYMENT,
+        STOCK,
+        SHIPPING,
+        DONE
+    }
+
+    /** On the card. */
+    public enum Hold {
+        NONE,
+        UNKNOWN,
+        HELD
+    }
+
+    /** Only a confirmed order leaves {@code UNCHARGED}. */
+    public enum Charge {
+        UNCHARGED,
+        CHARGING,
+        CHARGED,
+        FAILED
+    }
+
+    /** Something that happened to the order. */
+    public record Entry(Step step, String outcome, Instant at) {}
+
+    /** Its status will never change again, though its hold and its charge may. */
+    public boolean isFinal() {
+        return switch (status) {
+            case CONFIRMED, REJECTED, CANCELLED -> true;
+            case PENDING, STUCK, REPLAYING -> false;
+        };
+    }
+}

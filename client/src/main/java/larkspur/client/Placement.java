@@ -1,0 +1,23 @@
+package larkspur.client;
+
+import java.time.Duration;
+
+/** What became of placing an order. */
+public sealed interface Placement {
+    /**
+     * The order survives the loss of any one node.
+     *
+     * @param repeated it existed already, from an earlier call or an earlier try of this one
+     */
+    record Accepted(Order order, boolean repeated) implements Placement {}
+
+    /**
+     * The shop is full, and no order exists under the key.
+     *
+     * @param code {@code backlog_full} or {@code storage_full}
+     */
+    record Refused(String code, Duration retryAfter) implements Placement {}
+
+    /** The order may or may not exist. Place it again under the same key, which can't make a second one. */
+    record Undecided(Problem lastProblem) implements Placement {}
+}

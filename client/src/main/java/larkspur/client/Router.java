@@ -1,0 +1,146 @@
+package larkspur.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import larkspur.transport.Http2Client;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import larkspur.transport.NettyLoop;
+
+/**
+ * Sends a customer's request to the node that leads their shard, and sends the very same request again until it is decided
+ * or its tries run out. It has one connection to each node that it uses, and tells of every try.
+ */
+public final class Router implements AutoCloseable {
+    /** For one try, besides any time that the request asks the node to wait. */
+    public static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** Before each resend. Together they outlast an election. */
+    private static final List<Duration> PAUSES = LongStream.of(20, 100, 400, 1_500, 4_000)
+            .mapToObj(Duration::ofMillis)
+            .toList();
+    /** No try begins later than this after the first one failed. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final NettyLoop loop;
+    private final Routes routes;
+
+    private Router(NettyLoop loop, Routes routes) {
+        this.loop = loop;
+        this.routes = routes;
+    }
+
+    /**
+     * Takes the map from the first of these nodes that gives it. It blocks, so don't call it on the loop.
+     *
+     * @throws ClientException if none does, or the key is wrong
+     */
+    public static Router connect(NettyLoop loop, List<URI> nodes, ApiRequests requests) {
+        List<String> seeds =
+                nodes.stream().map(URI::toString).map(Server::checked).toList();
+        List<String> failures = new ArrayList<>();
+        for (String node : seeds) {
+            CompletableFuture<HttpClient.Result> answer = new CompletableFuture<>();
+            try (Http2Client connection = new Http2Client(loop, URI.create(node))) {
+                loop.execute(() -> connection.send(requests.topology(), TIMEOUT, answer::complete));
+                Optional<Topology> map = Topology.of(answer.join());
+                if (map.isPresent()) {
+                    return new Router(loop, new Routes(loop, seeds, requests.topology(), map.get()));
+                }
+            }
+            Problem problem = Problem.of(answer.join());
+            if (problem.status() == 401 || problem.status() == 403) {
+                throw new ClientException(node + " does not take the storefront key", problem);
+            }
+            failures.add("\n  " + node + ": " + problem);
+        }
+        throw new ClientException(
+                "Can't reach the cluster",
+                Problem.noAnswer("no node gave its routing map. Is it up?" + String.join("", failures)));
+    }
+
+    /** The latest that is known. Any thread may ask. */
+    public Topology topology() {
+        return routes.topology();
+    }
+
+    /**
+     * Call it on the loop, where the listener runs too.
+     *
+     * @param timeout for each try
+     */
+    public void send(String customer, HttpRequest request, Duration timeout, Consumer<Try> listener) {
+        new Call(customer, request, timeout, listener).send(routes.choose(customer, ""));
+    }
+
+    /** Likewise, but the first try goes to this node unless it is down. */
+    public void sendThrough(String node, String customer, HttpRequest request, Consumer<Try> listener) {
+        new Call(customer, request, TIMEOUT, listener).send(routes.usable(node) ? node : routes.choose(customer, ""));
+    }
+
+    /** Fails the tries that are under way. Call it from any thread, before closing the loop. */
+    @Override
+    public void close() {
+        loop.call(() -> {
+            routes.close();
+            return this;
+        });
+    }
+
+    private final class Call {
+        private final String customer;
+        private final HttpRequest request;
+        private final Duration timeout;
+        private final Consumer<Try> listener;
+        private int resends;
+        private long giveUpNanos;
+
+        Call(String customer, HttpRequest request, Duration timeout, Consumer<Try> listener) {
+            this.customer = customer;
+            this.request = request;
+            this.timeout = timeout;
+            this.listener = listener;
+        }
+
+        void send(String node) {
+            long sentNanos = loop.nanoTime();
+            routes.server(node).send(request, timeout, result -> {
+                Problem problem = result instanceof HttpResponse response && response.status() / 100 == 2
+                        ? null
+                        : Problem.of(result);
+                int resend = resends;
+                boolean again = problem != null && problem.undecided() && resendLater(node, problem);
+                listener.accept(new Try(resend, node, sentNanos, result, problem, !again));
+            });
+        }
+
+        /** An overloaded leader gets the time that it asks for, and no detour: any other node would only forward to it. */
+        private boolean resendLater(String node, Problem problem) {
+            boolean overloaded = problem.code().equals("overloaded");
+            if (!overloaded) {
+                routes.refreshSoon();
+            }
+            if (resends == PAUSES.size() || routes.closed()) {
+                return false;
+            }
+            if (resends == 0) {
+                giveUpNanos = loop.nanoTime() + PATIENCE.toNanos();
+            }
+            Duration pause =
+                    Routes.jittered(PAUSES.get(resends)).plus(overloaded ? problem.retryAfter() : Duration.ZERO);
+            if (loop.nanoTime() + pause.toNanos() - giveUpNanos > 0) {
+                return false;
+            }
+            resends++;
+            loop.schedule(pause, () -> send(routes.choose(customer, overloaded ? "" : node)));
+            return true;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package larkspur.client;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.NettyLoop;
+
+/** Chooses a node for each request: by the map, which it keeps fresh, and around nodes that are down. It lives on the loop. */
+final class Routes {
+    private static final Duration TURN = Duration.ofMillis(100);
+    /** A node forwards without saying so, so no error tells of a leader that has moved. */
+    private static final Duration REFRESH = Duration.ofSeconds(5);
+
+    private static final Duration REFRESH_AFTER_ERROR = Duration.ofMillis(300);
+    private static final Duration MAP_TIMEOUT = Duration.ofSeconds(2);
+
+    private final NettyLoop loop;
+    private final List<String> seeds;
+    private final HttpRequest mapRequest;
+    private final Map<String, Server> servers = new HashMap<>();
+    private volatile Topology topology;
+    private long refreshAtNanos;
+    private boolean refreshing;
+    private boolean hurried;
+    private boolean closed;
+
+    Routes(NettyLoop loop, List<String> seeds, HttpRequest mapRequest, Topology topology) {
+        this.loop = loop;
+        this.seeds = seeds;
+        this.mapRequest = mapRequest;
+        this.topology = topology;
+        this.refreshAtNanos = loop.nanoTime() + jittered(REFRESH).toNanos();
+        loop.execute(this::turn);
+    }
+
+    /** From half to one and a half times, so that clients which saw the same failure don't act together. */
+    static Duration jittered(Duration mean) {
+        return Duration.ofNanos(
+                (long) (mean.toNanos() * ThreadLocalRandom.current().nextDouble(0.5, 1.5)));
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    Server server(String node) {
+        return servers.computeIfAbsent(node, url -> new Server(loop, url));
+    }
+
+    boolean usable(String node) {
+        Server server = servers.get(node);
+        return server == null || server.usable();
+    }
+
+    /** The first of the customer's nodes that is up and not avoided. They learn of a new leader before any stranger does. */
+    String choose(String customer, String avoided) {
+        List<String> own = topology.nodesOf(customer);
+        for (String node : own) {
+            if (!node.equals(avoided) && usable(node)) {
+                return node;
+            }
+        }
+        return own.stream()
+                .filter(this::usable)
+                .findFirst()
+                .orElseGet(() -> any(usableOf(topology.nodes().stream()), own));
+    }
+
+    /** However many requests fail, one asks for the map, and not at once. */
+    void refreshSoon() {
+        if (!hurried) {
+            hurried = true;
+            long soon = loop.nanoTime() + jittered(REFRESH_AFTER_ERROR).toNanos();
+            refreshAtNanos = soon - refreshAtNanos < 0 ? soon : refreshAtNanos;
+        }
+    }
+
+    boolean closed() {
+        return closed;
+    }
+
+    void close() {
+        closed = true;
+        List.copyOf(servers.values()).forEach(Server::close);
+    }
+
+    private void turn() {
+        if (closed) {
+            return;
+        }
+        servers.values().removeIf(server -> !server.watch());
+        if (!refreshing && loop.nanoTime() - refreshAtNanos >= 0) {
+            refresh();
+        }
+        loop.schedule(TURN, this::turn);
+    }
+
+    /** Asks a node that is in use, which needs no new connection. If all are down, it tries any that it has heard of. */
+    private void refresh() {
+        refreshing = true;
+        hurried = false;
+        refreshAtNanos = loop.nanoTime() + jittered(REFRESH).toNanos();
+        List<String> known = topology.nodes();
+        String node = any(
+                usableOf(known.stream().filter(servers::containsKey)),
+                Stream.concat(known.stream(), seeds.stream()).toList());
+        server(node).send(mapRequest, MAP_TIMEOUT, answer -> {
+            refreshing = false;
+            Topology.of(answer)
+                    .ifPresentOrElse(map -> topology = map.olderThan(topology) ? topology : map, this::refreshSoon);
+        });
+    }
+
+    private List<String> usableOf(Stream<String> nodes) {
+        return nodes.filter(this::usable).toList();
+    }
+
+    private static String any(List<String> preferred, List<String> otherwise) {
+        List<String> nodes = preferred.isEmpty() ? otherwise : preferred;
+        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    }
+}

@@ -1,0 +1,107 @@
+package larkspur.client;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.function.Consumer;
+import larkspur.transport.Headers;
+import larkspur.transport.Http2Client;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import larkspur.transport.NettyLoop;
+
+/**
+ * The connection to one node, and whether the node is up. A failed request alone doesn't move traffic, which would spread an
+ * overload. A probe does, if the node answers nothing at all while it lasts.
+ */
+final class Server {
+    private static final HttpRequest HEALTH = HttpRequest.get("/healthz", Headers.NONE);
+    private static final Duration PROBE_AFTER_SILENCE = Duration.ofMillis(500);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration IDLE_LIFE = Duration.ofMinutes(1);
+
+    private final NettyLoop loop;
+    private final URI url;
+    private Http2Client connection;
+    private int open;
+    private long answers;
+    private long silentSinceNanos;
+    private boolean doubted;
+    private boolean probing;
+    private boolean down;
+
+    Server(NettyLoop loop, String url) {
+        this.loop = loop;
+        this.url = URI.create(url);
+        this.connection = new Http2Client(loop, this.url);
+        this.silentSinceNanos = loop.nanoTime();
+    }
+
+    /** Throws an {@code IllegalArgumentException} unless a server can be made of it. */
+    static String checked(String url) {
+        URI parsed = URI.create(url);
+        if (!"http".equalsIgnoreCase(parsed.getScheme()) || parsed.getHost() == null || parsed.getPort() > 0xffff) {
+            throw new IllegalArgumentException("'" + url + "' is not an address like http://10.0.0.1:8080");
+        }
+        return url;
+    }
+
+    /** Asking has a node that is down probed again, so one that nobody wants any more is left in peace. */
+    boolean usable() {
+        doubted |= down;
+        return !down;
+    }
+
+    void send(HttpRequest request, Duration timeout, Consumer<HttpClient.Result> callback) {
+        if (open++ == 0) {
+            silentSinceNanos = loop.nanoTime();
+        }
+        connection.send(request, timeout, result -> {
+            open--;
+            if (result instanceof HttpResponse) {
+                answers++;
+                silentSinceNanos = loop.nanoTime();
+                down = false;
+            } else {
+                doubted = true;
+            }
+            callback.accept(result);
+        });
+    }
+
+    /** Probes the node if there is cause. Returns false once it has been out of use for long, and is closed. */
+    boolean watch() {
+        long silentNanos = loop.nanoTime() - silentSinceNanos;
+        if (!probing && (doubted || (open > 0 && silentNanos > PROBE_AFTER_SILENCE.toNanos()))) {
+            probe();
+        } else if (open == 0 && silentNanos > IDLE_LIFE.toNanos()) {
+            close();
+            return false;
+        }
+        return true;
+    }
+
+    void close() {
+        connection.close();
+    }
+
+    private void probe() {
+        probing = true;
+        long answersBefore = answers;
+        send(HEALTH, PROBE_TIMEOUT, _ -> {
+            probing = false;
+            doubted = false;
+            if (answers == answersBefore && !down) {
+                down = true;
+                loop.execute(this::abandonRequests);
+            }
+        });
+    }
+
+    /** A machine that lost power resets no connection. Its requests can go elsewhere now, rather than when they time out. */
+    private void abandonRequests() {
+        Http2Client silent = connection;
+        connection = new Http2Client(loop, url);
+        silent.close();
+    }
+}

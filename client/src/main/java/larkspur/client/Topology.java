@@ -1,0 +1,77 @@
+package larkspur.client;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import larkspur.platform.Buckets;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The cluster's routing map. Nodes are named by their URLs, and a shard's nodes come with the believed leader first. */
+public final class Topology {
+    private final NavigableMap<Integer, List<String>> byFirstBucket;
+    private final List<String> nodes;
+    private final int nodesEver;
+
+    private Topology(NavigableMap<Integer, List<String>> byFirstBucket, int nodesEver) {
+        this.byFirstBucket = byFirstBucket;
+        this.nodes =
+                byFirstBucket.values().stream().flatMap(List::stream).distinct().toList();
+        this.nodesEver = nodesEver;
+    }
+
+    /** Reads the answer to {@code GET /v1/topology}. Empty unless it is a map with a node for every bucket. */
+    public static Optional<Topology> of(HttpClient.Result answer) {
+        if (!(answer instanceof HttpResponse response) || response.status() != 200) {
+            return Optional.empty();
+        }
+        try {
+            JsonNode map = JsonMapper.shared().readTree(response.body());
+            JsonNode nodes = map.required("nodes");
+            NavigableMap<Integer, List<String>> shards = new TreeMap<>();
+            for (JsonNode shard : map.required("shards")) {
+                shards.put(
+                        shard.required("first_bucket").asInt(),
+                        shard.required("nodes")
+                                .valueStream()
+                                .map(number -> Server.checked(nodes.required(number.asInt())
+                                        .required("url")
+                                        .asString()))
+                                .toList());
+            }
+            return shards.containsKey(0) && !shards.containsValue(List.of())
+                    ? Optional.of(new Topology(shards, nodes.size()))
+                    : Optional.empty();
+        } catch (JacksonException | IllegalArgumentException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** Those that hold a shard. One that was drained stays in the cluster's list, and may be switched off. */
+    public List<String> nodes() {
+        return nodes;
+    }
+
+    public List<String> nodesOf(String customer) {
+        return Objects.requireNonNull(byFirstBucket.floorEntry(Buckets.of(customer)))
+                .getValue();
+    }
+
+    /** The nodes of each shard that has one of these buckets, in order. The end is not included. */
+    public Collection<List<String>> shardsBetween(int firstBucket, int endBucket) {
+        return byFirstBucket
+                .subMap(byFirstBucket.floorKey(firstBucket), endBucket)
+                .values();
+    }
+
+    /** The list of nodes only grows, so a shorter one comes from a node that has missed some news. */
+    boolean olderThan(Topology other) {
+        return nodesEver < other.nodesEver;
+    }
+}

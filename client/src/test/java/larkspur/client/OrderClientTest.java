@@ -1,0 +1,182 @@
+package larkspur.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static larkspur.client.StubCluster.FIRST;
+import static larkspur.client.StubCluster.SECOND;
+import static larkspur.client.StubCluster.order;
+import static larkspur.client.StubCluster.problem;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class OrderClientTest {
+    private static final NewOrder TEAPOT = new NewOrder(
+            List.of(new Line("TEAPOT-1", 2, 1999)),
+            "USD",
+            "tok_secret",
+            Address.of("Zoë", "1 High Street", "Springfield", "12345", "US"));
+    private static final Duration LONG = Duration.ofMinutes(1);
+
+    private final StubCluster cluster = new StubCluster();
+    private final OrderClient client = OrderClient.connect(cluster.urls.subList(0, 1), "shop\n");
+
+    @AfterEach
+    void close() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void sendsEachCustomerToTheirLeader() {
+        assertThat(place(FIRST)).isInstanceOf(Placement.Accepted.class);
+        place(SECOND);
+
+        assertThat(cluster.nodesSeen()).containsExactly(0, 1);
+        assertThat(new String(cluster.seen.getFirst().request().body(), UTF_8)).isEqualTo("""
+                {"lines":[{"sku":"TEAPOT-1","quantity":2,"unit_price":1999}],"currency":"USD","payment_token":"tok_secret",\
+                "ship_to":{"name":"Zoë","line1":"1 High Street","city":"Springfield","postal_code":"12345","country":"US"}}""");
+        assertThat(TEAPOT.toString()).doesNotContain("secret");
+    }
+
+    @Test
+    void resendsUnderTheSameKeyThroughAnotherNode() {
+        answer(problem(503, "unavailable"), order(202, 1, "pending").with("idempotent-replayed", "true"));
+
+        assertThat(((Placement.Accepted) place(FIRST)).repeated()).isTrue();
+        assertThat(cluster.nodesSeen()).containsExactly(0, 1);
+        assertThat(cluster.seen)
+                .allMatch(seen -> "key".equals(seen.request().headers().get("idempotency-key")));
+    }
+
+    @Test
+    void anOverloadedLeaderGetsTheTimeThatItAsksForAndNoDetour() {
+        answer(problem(503, "overloaded"), problem(503, "overloaded").with("retry-after", "3600"));
+
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+        assertThat(cluster.nodesSeen()).containsExactly(0, 0);
+    }
+
+    @Test
+    void aRefusalIsCertainOnlyIfNoEarlierTryMayStillArrive() {
+        HttpResponse full = problem(503, "backlog_full").with("retry-after", "7");
+        answer(full, problem(503, "unavailable"), full);
+
+        assertThat(place(FIRST)).isEqualTo(new Placement.Refused("backlog_full", Duration.ofSeconds(7)));
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+    }
+
+    @Test
+    void goesAroundADeadNodeAndASilentOne() {
+        cluster.servers.getFirst().close();
+        cluster.silent = 1;
+
+        await().atMost(LONG).until(() -> place(FIRST) instanceof Placement.Accepted);
+        assertThat(cluster.nodesSeen()).endsWith(2);
+
+        cluster.silent = -1;
+        await().atMost(LONG)
+                .until(() -> place(FIRST) instanceof Placement.Accepted
+                        && cluster.nodesSeen().getLast() == 1);
+    }
+
+    @Test
+    void followsAShardToANodeThatJoinedThoughNothingFails() {
+        cluster.listedNodes = 4;
+        cluster.shards = List.of(List.of(3, 1, 2), List.of(1, 2, 3));
+
+        await().atMost(LONG)
+                .until(() -> place(FIRST) instanceof Placement.Accepted
+                        && cluster.nodesSeen().getLast() == 3);
+    }
+
+    @Test
+    void manyFailuresAskForTheMapOnlyAFewTimes() {
+        cluster.answer =
+                _ -> ThreadLocalRandom.current().nextBoolean() ? problem(503, "unavailable") : problem(400, "x");
+        long start = System.nanoTime();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int i = 0; i < 500; i++) {
+                var _ = threads.submit(() -> place(FIRST));
+            }
+        }
+
+        await().atMost(LONG).until(() -> cluster.mapsAsked.get() > 1);
+        assertThat((long) cluster.mapsAsked.get())
+                .isLessThanOrEqualTo(
+                        2 + Duration.ofNanos(System.nanoTime() - start).toMillis() / 150);
+    }
+
+    @Test
+    void followsAnOrderThroughAFailureUntilItIsFinal() {
+        answer(
+                order(202, 1, "pending"),
+                order(200, 1, "pending"),
+                order(200, 3, "stuck"),
+                problem(503, "unavailable"),
+                order(200, 6, "confirmed"));
+        List<Order.Status> changes = new ArrayList<>();
+
+        Order last = client.awaitFinal(
+                ((Placement.Accepted) place(FIRST)).order(), Duration.ofDays(1), now -> changes.add(now.status()));
+
+        assertThat(last.isFinal()).isTrue();
+        assertThat(changes).containsExactly(Order.Status.STUCK, Order.Status.CONFIRMED);
+        assertThat(cluster.seen.getLast().request().query()).isEqualTo("after_version=3&wait=20000ms");
+    }
+
+    @Test
+    void givesTheOrderAsItIsWhenTheTimeIsUp() {
+        Order pending = ((Placement.Accepted) place(FIRST)).order();
+
+        assertThat(client.awaitFinal(pending, Duration.ZERO, _ -> {})).isEqualTo(pending);
+    }
+
+    @Test
+    void tellsAMissingOrderFromARequestAtFault() {
+        answer(problem(404, "not_found"), problem(422, "key_reused"));
+
+        assertThat(client.read("a/b c", "../x?y")).isEmpty();
+        assertThat(cluster.seen.getFirst().request().target()).isEqualTo("/v1/customers/a%2Fb%20c/orders/..%2Fx%3Fy");
+        assertThatThrownBy(() -> place(FIRST))
+                .isInstanceOf(ClientException.class)
+                .hasMessageContaining("422 key_reused");
+        assertThatThrownBy(() -> client.place(FIRST, "a\r\nb", TEAPOT)).hasMessageContaining("printable");
+        assertThatThrownBy(() -> OrderClient.connect(cluster.urls, "secret"))
+                .hasMessageContaining("does not take the storefront key")
+                .hasMessageNotContaining("secret");
+    }
+
+    @Test
+    void closingEndsTheCallsThatAreUnderWay() {
+        cluster.answer = _ -> null;
+        CompletableFuture<Placement> placing =
+                CompletableFuture.supplyAsync(() -> place(FIRST), Thread::startVirtualThread);
+        await().atMost(LONG).until(() -> !cluster.seen.isEmpty());
+
+        client.close();
+
+        assertThat(placing.join()).isInstanceOf(Placement.Undecided.class);
+        assertThatThrownBy(() -> place(FIRST)).hasMessage("The client is closed");
+    }
+
+    private Placement place(String customer) {
+        return client.place(customer, "key", TEAPOT);
+    }
+
+    private void answer(HttpResponse... inTurn) {
+        Iterator<HttpResponse> answers = List.of(inTurn).iterator();
+        cluster.answer = _ -> answers.hasNext() ? answers.next() : problem(400, "unexpected");
+    }
+}
