@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -18,12 +19,18 @@ final class ActionEndpoints {
 
     Runnable list(Call call) {
         int limit = call.query().limit();
+        List<Action> kept = new ArrayList<>();
         return () -> shards.askAll(
                 Request.newBuilder().setReadActions(limit),
-                answers -> call.ok(json -> {
-                    List<Action> all = answers.all(reply -> reply.getActions().getActionsList());
-                    Json.objects(json, "actions", latest(all, limit), ActionEndpoints::write);
-                    Json.numbers(json, "unanswered_shards", answers.unanswered());
+                (_, reply) -> {
+                    kept.addAll(reply.getActions().getActionsList());
+                    List<Action> latest = latest(kept, limit);
+                    kept.clear();
+                    kept.addAll(latest);
+                },
+                heard -> call.ok(json -> {
+                    Json.objects(json, "actions", kept, ActionEndpoints::write);
+                    Json.numbers(json, "unanswered_shards", heard.unanswered());
                 }));
     }
 

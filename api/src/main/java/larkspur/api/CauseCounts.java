@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import larkspur.intake.v1.Causes.Cause;
 import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import tools.jackson.core.JsonGenerator;
 
@@ -15,15 +16,19 @@ record CauseCounts(List<Cause> causes) {
     /** Answers with the counts, or with 503 unless every shard gives its own. */
     static void answer(
             Call call, Shards shards, DeadLetterFilter filter, BiConsumer<JsonGenerator, CauseCounts> fields) {
-        shards.askAll(Request.newBuilder().setCountDeadLetters(filter), answers -> {
-            if (answers.complete()) {
-                CauseCounts counts = sum(answers.all(reply -> reply.getCauses().getCausesList()));
+        Map<Cause, Long> sums = new LinkedHashMap<>();
+        BiConsumer<Integer, Reply> add = (_, reply) -> reply.getCauses()
+                .getCausesList()
+                .forEach(part -> sums.merge(part.toBuilder().clearCount().build(), part.getCount(), Long::sum));
+        shards.askAll(Request.newBuilder().setCountDeadLetters(filter), add, heard -> {
+            if (heard.complete()) {
+                CauseCounts counts = of(sums);
                 call.ok(json -> {
                     fields.accept(json, counts);
                     Json.objects(json, "causes", counts.causes(), CauseCounts::write);
                 });
             } else {
-                call.fail(answers.incomplete("their dead letters can't be counted"));
+                call.fail(heard.incomplete("their dead letters can't be counted"));
             }
         });
     }
@@ -32,9 +37,7 @@ record CauseCounts(List<Cause> causes) {
         return causes.stream().mapToLong(Cause::getCount).sum();
     }
 
-    private static CauseCounts sum(List<Cause> parts) {
-        Map<Cause, Long> sums = new LinkedHashMap<>();
-        parts.forEach(part -> sums.merge(part.toBuilder().clearCount().build(), part.getCount(), Long::sum));
+    private static CauseCounts of(Map<Cause, Long> sums) {
         return new CauseCounts(sums.entrySet().stream()
                 .map(sum -> sum.getKey().toBuilder().setCount(sum.getValue()).build())
                 .sorted(Comparator.comparingLong(Cause::getCount).reversed())

@@ -8,64 +8,107 @@ import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
-/** One round of asking every node and shard how it is. It is needed most when some are down, so it doesn't wait for them. */
+/**
+ * Asks a page of nodes how they are and, for the first page, every shard for its backlog. It is needed most when some are down,
+ * so it doesn't wait for them.
+ */
 final class Census {
+    /** Each node has about a hundred replicas to report, and the answer is written on the loop. */
+    static final int NODES_A_PAGE = 100;
+
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final Cluster cluster;
     private final Call call;
-    private final List<String> urls;
+    private final MapView map;
+    private final List<Topology.Node> nodes;
     private final Map<Integer, NodeReport> reports = new HashMap<>();
-    private Runnable onAllHeard = () -> {};
-    private int awaited;
+    private final Map<String, Long> backlog = new HashMap<>();
+    private Shards.@Nullable Heard shardsHeard;
+    private boolean nodesEnded;
+    private boolean shardsEnded;
 
+    /** The cursor is the number of the page's first node. */
     Census(Cluster cluster, Call call) {
         this.cluster = cluster;
         this.call = call;
-        this.urls = cluster.nodeUrls();
+        this.map = new MapView(cluster.topology());
+        String cursor = call.query().text("cursor");
+        int first = cursor.isEmpty()
+                ? 0
+                : map.node(cursor).orElseThrow(Problem::badCursor).id();
+        this.nodes = map.nodes().subList(first, Math.min(map.nodes().size(), first + NODES_A_PAGE));
     }
 
     void take(Loop loop, Shards shards) {
-        // The nodes, the shards as one, and the end of this method, since answers may come at once.
-        awaited = urls.size() + 2;
-        for (int node : ClusterEndpoints.upTo(urls.size())) {
-            cluster.report(node, report -> {
-                report.ifPresent(found -> reports.put(node, found));
-                heard();
-            });
+        if (nodes.getFirst().id() == 0) {
+            shards.askAll(
+                    Request.newBuilder().setReadBacklog(true),
+                    (_, reply) -> add(reply.getBacklog()),
+                    heard -> {
+                        shardsHeard = heard;
+                        loop.schedule(PATIENCE, this::endShards);
+                    },
+                    _ -> endShards());
+        } else {
+            endShards();
         }
-        Shards.Answers backlogs = shards.askAll(Request.newBuilder().setReadBacklog(true), _ -> heard());
-        Loop.Timer deadline = loop.schedule(PATIENCE, () -> answer(backlogs));
-        onAllHeard = () -> {
-            deadline.cancel();
-            answer(backlogs);
-        };
-        heard();
-    }
-
-    private void heard() {
-        if (--awaited == 0) {
-            onAllHeard.run();
-        }
-    }
-
-    private void answer(Shards.Answers backlogs) {
-        onAllHeard = () -> {};
-        call.ok(json -> {
-            json.writeNumberProperty("answered_by", cluster.self());
-            Json.objects(json, "nodes", ClusterEndpoints.upTo(urls.size()), this::writeNode);
-            Json.object(json, "backlog", backlogs, Census::writeBacklog);
+        Round.run(loop, nodes.size(), this::askNode, () -> {}, () -> {
+            nodesEnded = true;
+            answerIfEnded();
         });
     }
 
-    private void writeNode(JsonGenerator json, int node) {
-        boolean up = reports.containsKey(node);
-        NodeReport report = reports.getOrDefault(node, NodeReport.getDefaultInstance());
-        json.writeNumberProperty("id", node)
-                .writeStringProperty("url", urls.get(node))
-                .writeBooleanProperty("up", up)
+    private void askNode(int place, Runnable ended) {
+        Topology.Node node = nodes.get(place);
+        if (node.state() == Topology.State.GONE) {
+            ended.run();
+            return;
+        }
+        cluster.report(node.id(), report -> {
+            report.ifPresent(found -> reports.put(node.id(), found));
+            ended.run();
+        });
+    }
+
+    /** Every field of a shard's backlog is a count that adds up. */
+    private void add(Backlog part) {
+        part.getAllFields()
+                .forEach((field, count) -> backlog.merge(field.getName(), ((Number) count).longValue(), Long::sum));
+    }
+
+    private void endShards() {
+        if (!shardsEnded) {
+            shardsEnded = true;
+            answerIfEnded();
+        }
+    }
+
+    private void answerIfEnded() {
+        if (nodesEnded && shardsEnded) {
+            call.ok(this::write);
+        }
+    }
+
+    private void write(JsonGenerator json) {
+        int next = nodes.getLast().id() + 1;
+        json.writeNumberProperty("answered_by", cluster.self());
+        Json.objects(json, "nodes", nodes, this::writeNode);
+        Json.text(json, "next_cursor", next < map.nodes().size() ? Integer.toString(next) : "");
+        if (shardsHeard != null) {
+            Json.object(json, "backlog", shardsHeard, this::writeBacklog);
+            map.writeMoves(json);
+        }
+    }
+
+    private void writeNode(JsonGenerator json, Topology.Node node) {
+        boolean up = reports.containsKey(node.id());
+        NodeReport report = reports.getOrDefault(node.id(), NodeReport.getDefaultInstance());
+        map.writeNode(json, node);
+        json.writeBooleanProperty("up", up)
                 .writeBooleanProperty(
                         "ready", up && report.getReplicasList().stream().allMatch(NodeReport.Replica::getReady));
         Json.objects(json, "replicas", report.getReplicasList(), Census::writeReplica);
@@ -97,15 +140,10 @@ final class Census {
         json.writeNumberProperty("in_flight", gate.getInFlight());
     }
 
-    /** Every field of a shard's backlog is a count that adds up. */
-    private static void writeBacklog(JsonGenerator json, Shards.Answers backlogs) {
+    private void writeBacklog(JsonGenerator json, Shards.Heard heard) {
         for (var field : Backlog.getDescriptor().getFields()) {
-            json.writeNumberProperty(
-                    field.getName(),
-                    backlogs.byShard().values().stream()
-                            .mapToLong(reply -> ((Number) reply.getBacklog().getField(field)).longValue())
-                            .sum());
+            json.writeNumberProperty(field.getName(), backlog.getOrDefault(field.getName(), 0L));
         }
-        Json.numbers(json, "unanswered_shards", backlogs.unanswered());
+        Json.numbers(json, "unanswered_shards", heard.unanswered());
     }
 }

@@ -32,12 +32,17 @@ public interface Cluster {
     void report(int node, Consumer<Optional<NodeReport>> callback);
 
     default Topology topology() {
-        throw new UnsupportedOperationException("the directory is not built yet");
+        return new Topology(
+                0,
+                ClusterEndpoints.upTo(nodeUrls().size()).stream()
+                        .map(id -> new Topology.Node(id, nodeUrls().get(id), "", Topology.State.ACTIVE))
+                        .toList(),
+                List.of());
     }
 
     /** Has the directory act on a node, which must be in the topology. */
     default void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
-        throw new UnsupportedOperationException("the directory is not built yet");
+        callback.accept(new Topology.Refused("The directory is not built yet."));
     }
 
     /** How a request ended. */

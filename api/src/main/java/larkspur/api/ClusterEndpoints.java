@@ -21,18 +21,15 @@ final class ClusterEndpoints {
     }
 
     Runnable status(Call call) {
-        return () -> new Census(cluster, call).take(loop, shards);
+        Census census = new Census(cluster, call);
+        return () -> census.take(loop, shards);
     }
 
     Runnable topology(Call call) {
         return () -> call.ok(json -> {
-            List<String> urls = cluster.nodeUrls();
-            json.writeNumberProperty("buckets", Buckets.COUNT);
-            Json.objects(
-                    json,
-                    "nodes",
-                    upTo(urls.size()),
-                    (out, node) -> out.writeNumberProperty("id", node).writeStringProperty("url", urls.get(node)));
+            Topology map = cluster.topology();
+            json.writeNumberProperty("version", map.version()).writeNumberProperty("buckets", Buckets.COUNT);
+            Json.objects(json, "nodes", map.nodes(), MapView::writeIdentity);
             Json.objects(json, "shards", upTo(cluster.shards()), this::writeShard);
         });
     }

@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import larkspur.intake.v1.DeadLetter;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.DeadLetterPage;
@@ -93,9 +96,13 @@ final class DeadLetterEndpoints {
 
     /** A shard, and that shard's own cursor. */
     private record Cursor(int shard, ByteString within) {
+        static Cursor startOf(int shard) {
+            return new Cursor(shard, ByteString.EMPTY);
+        }
+
         static Cursor parse(String text, int shards) {
             if (text.isEmpty()) {
-                return new Cursor(0, ByteString.EMPTY);
+                return startOf(0);
             }
             String[] parts = text.split("_", 2);
             try {
@@ -115,12 +122,27 @@ final class DeadLetterEndpoints {
         }
     }
 
-    /** Takes letters from one shard after another. Once full it looks for one more, so that no cursor leads to an empty page. */
+    /** What a shard said when asked whether it has any letter. */
+    private sealed interface Glance {
+        record Nothing() implements Glance {}
+
+        record Something() implements Glance {}
+
+        record Failed(Problem problem) implements Glance {}
+    }
+
+    /**
+     * Takes letters from one shard after another. Once full it looks for one more, so that no cursor leads to an empty page.
+     * Of thousands of shards most have none, so it glances ahead at several at once.
+     */
     private final class Page {
         private final Call call;
         private final DeadLetterFilter filter;
         private final int limit;
         private final List<DeadLetter> letters = new ArrayList<>();
+        private final Map<Integer, Glance> glances = new HashMap<>();
+        private int glancedUntil;
+        private int awaitedShard = -1;
 
         Page(Call call, DeadLetterFilter filter, int limit) {
             this.call = call;
@@ -129,16 +151,62 @@ final class DeadLetterEndpoints {
         }
 
         void fillFrom(Cursor at) {
+            read(at, Math.max(1, limit - letters.size()), problem -> failed(at, problem), part -> take(at, part));
+        }
+
+        private void read(Cursor at, int most, Consumer<Problem> failed, Consumer<DeadLetterPage> then) {
             ListDeadLetters.Builder request = ListDeadLetters.newBuilder()
                     .setFilter(filter)
-                    .setLimit(Math.max(1, limit - letters.size()))
+                    .setLimit(most)
                     .setCursor(at.within());
             shards.ask(
                     at.shard(),
                     Request.newBuilder().setReadDeadLetters(request),
                     Duration.ZERO,
-                    problem -> failed(at, problem),
-                    reply -> take(at, reply.getDeadLetters()));
+                    failed,
+                    reply -> then.accept(reply.getDeadLetters()));
+        }
+
+        /** Goes on in the first shard from this one that may have letters. */
+        private void seek(int from) {
+            for (int shard = from; shard < shards.count(); shard++) {
+                glanceFrom(shard);
+                switch (glances.remove(shard)) {
+                    case Glance.Nothing _ -> {
+                        continue;
+                    }
+                    case Glance.Something _ -> fillFrom(Cursor.startOf(shard));
+                    case Glance.Failed(Problem problem) -> failed(Cursor.startOf(shard), problem);
+                    case null -> awaitedShard = shard;
+                }
+                return;
+            }
+            answer("");
+        }
+
+        private void glanceFrom(int first) {
+            glancedUntil = Math.max(glancedUntil, first);
+            while (glancedUntil < Math.min(shards.count(), first + Round.AT_ONCE)) {
+                int shard = glancedUntil++;
+                read(
+                        Cursor.startOf(shard),
+                        1,
+                        problem -> glanced(shard, new Glance.Failed(problem)),
+                        part -> glanced(
+                                shard,
+                                part.getDeadLettersCount() == 0
+                                                && part.getNextCursor().isEmpty()
+                                        ? new Glance.Nothing()
+                                        : new Glance.Something()));
+            }
+        }
+
+        private void glanced(int shard, Glance glance) {
+            glances.put(shard, glance);
+            if (shard == awaitedShard) {
+                awaitedShard = -1;
+                seek(shard);
+            }
         }
 
         private void take(Cursor at, DeadLetterPage part) {
@@ -149,10 +217,8 @@ final class DeadLetterEndpoints {
             letters.addAll(part.getDeadLettersList());
             if (!part.getNextCursor().isEmpty()) {
                 answer(new Cursor(at.shard(), part.getNextCursor()).text());
-            } else if (at.shard() + 1 == shards.count()) {
-                answer("");
             } else {
-                loop.execute(() -> fillFrom(new Cursor(at.shard() + 1, ByteString.EMPTY)));
+                loop.execute(() -> seek(at.shard() + 1));
             }
         }
 

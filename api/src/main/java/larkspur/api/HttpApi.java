@@ -46,10 +46,11 @@ public final class HttpApi implements HttpHandler {
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
 
-        Shards shards = new Shards(cluster);
+        Shards shards = new Shards(loop, cluster);
         OrderEndpoints orders = new OrderEndpoints(shards);
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
+        NodeEndpoints fleet = new NodeEndpoints(cluster);
         HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
         List<Route> routes = new ArrayList<>(List.of(
                 get("/v1/customers/{customer}/orders/{id}", EITHER_KEY, orders::read, "after_version", "wait"),
@@ -61,7 +62,11 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),
                 get("/v1/actions", OPERATOR, new ActionEndpoints(shards)::list, "limit"),
-                get("/v1/cluster", OPERATOR, nodes::status),
+                get("/v1/cluster", OPERATOR, nodes::status, "cursor"),
+                get("/v1/nodes", OPERATOR, fleet::list),
+                post("/v1/nodes/{id}/drain", OPERATOR, fleet.acting(Topology.Action.DRAIN)),
+                post("/v1/nodes/{id}/resume", OPERATOR, fleet.acting(Topology.Action.RESUME)),
+                post("/v1/nodes/{id}/gone", OPERATOR, fleet.acting(Topology.Action.DECLARE_GONE)),
                 get("/v1/topology", EITHER_KEY, nodes::topology),
                 get("/healthz", ANYONE, nodes::health),
                 get("/readyz", ANYONE, nodes::readiness),

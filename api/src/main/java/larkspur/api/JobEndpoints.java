@@ -51,29 +51,30 @@ final class JobEndpoints {
     }
 
     Runnable list(Call call) {
-        return () -> shards.askAll(
+        return () -> WholeJob.gather(
+                shards,
                 Request.newBuilder().setReadJobs(""),
-                answers -> call.ok(json -> {
-                    List<WholeJob> jobs = WholeJob.allOf(answers).stream()
+                (found, heard) -> call.ok(json -> {
+                    List<WholeJob> jobs = found.stream()
                             .filter(job -> job.spec().getVerb() == verb)
                             .toList();
-                    Json.objects(json, "jobs", jobs, WholeJob::write);
-                    Json.numbers(json, "unanswered_shards", answers.unanswered());
+                    Json.objects(json, "jobs", jobs, (out, job) -> job.write(out, heard));
+                    Json.numbers(json, "unanswered_shards", heard.unanswered());
                 }));
     }
 
     Runnable read(Call call) {
         Request.Builder read = Request.newBuilder().setReadJobs(id(call));
-        return () -> shards.askAll(read, answers -> show(call, answers));
+        return () -> WholeJob.gather(shards, read, (found, heard) -> show(call, found, heard));
     }
 
     Runnable stop(Call call) {
         Request.Builder stop = Request.newBuilder().setStopJob(id(call));
-        return () -> shards.askAll(stop, answers -> {
-            if (answers.complete()) {
-                show(call, answers);
+        return () -> WholeJob.gather(shards, stop, (found, heard) -> {
+            if (heard.complete()) {
+                show(call, found, heard);
             } else {
-                call.fail(answers.incomplete("the job may still run there. Stop it again"));
+                call.fail(heard.incomplete("the job may still run there. Stop it again"));
             }
         });
     }
@@ -88,10 +89,9 @@ final class JobEndpoints {
 
     /** Looks first, or the shards that missed a job would start it with another filter, or after it was stopped. */
     private void startUnlessBarred(Call call, StartJob spec) {
-        shards.askAll(Request.newBuilder().setReadJobs(spec.getId()), answers -> {
-            if (WholeJob.allOf(answers).stream()
-                    .anyMatch(job -> job.differsFrom(spec) || job.hasPart(Job.State.STOPPED))) {
-                answerStart(call, spec, answers);
+        WholeJob.gather(shards, Request.newBuilder().setReadJobs(spec.getId()), (found, heard) -> {
+            if (found.stream().anyMatch(job -> job.differsFrom(spec) || job.hasPart(Job.State.STOPPED))) {
+                answerStart(call, spec, found, heard);
             } else {
                 startEverywhere(call, spec);
             }
@@ -99,31 +99,32 @@ final class JobEndpoints {
     }
 
     private void startEverywhere(Call call, StartJob spec) {
-        shards.askAll(Request.newBuilder().setStartJob(spec), answers -> answerStart(call, spec, answers));
+        WholeJob.gather(
+                shards,
+                Request.newBuilder().setStartJob(spec),
+                (found, heard) -> answerStart(call, spec, found, heard));
     }
 
-    private void answerStart(Call call, StartJob spec, Shards.Answers answers) {
+    private void answerStart(Call call, StartJob spec, List<WholeJob> found, Shards.Heard heard) {
         String location = path + "/" + spec.getId();
-        List<WholeJob> found = WholeJob.allOf(answers);
         if (found.stream().anyMatch(job -> job.differsFrom(spec))) {
             call.fail(Problem.keyReused("a job"));
-        } else if (answers.complete() && !found.isEmpty()) {
-            call.respond(Json.response(202, json -> WholeJob.write(json, found.getFirst()))
+        } else if (heard.complete() && !found.isEmpty()) {
+            call.respond(Json.response(202, json -> found.getFirst().write(json, heard))
                     .with("location", location));
         } else {
-            call.fail(answers.incomplete(
+            call.fail(heard.incomplete(
                             "job " + spec.getId() + " may be running on the others only."
                                     + " The same request with the same Idempotency-Key completes it; with none it starts another")
                     .with("location", location));
         }
     }
 
-    private void show(Call call, Shards.Answers answers) {
-        List<WholeJob> found = WholeJob.allOf(answers);
+    private void show(Call call, List<WholeJob> found, Shards.Heard heard) {
         if (found.isEmpty()) {
-            call.fail(answers.complete() ? noSuchJob() : answers.incomplete("it is not known whether the job exists"));
+            call.fail(heard.complete() ? noSuchJob() : heard.incomplete("it is not known whether the job exists"));
         } else {
-            call.ok(json -> WholeJob.write(json, found.getFirst()));
+            call.ok(json -> found.getFirst().write(json, heard));
         }
     }
 

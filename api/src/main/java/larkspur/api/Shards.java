@@ -1,21 +1,23 @@
 package larkspur.api;
 
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Buckets;
+import larkspur.platform.Loop;
 
 /** Asks one shard, or all of them. */
 final class Shards {
+    private final Loop loop;
     private final Cluster cluster;
 
-    Shards(Cluster cluster) {
+    Shards(Loop loop, Cluster cluster) {
+        this.loop = loop;
         this.cluster = cluster;
     }
 
@@ -39,57 +41,61 @@ final class Shards {
         });
     }
 
-    /** Calls back once every shard has answered or failed to. The result fills up until then. */
-    Answers askAll(Request.Builder request, Consumer<Answers> done) {
-        Answers answers = new Answers(count());
-        Request built = request.build();
-        for (int shard = 0; shard < answers.shards; shard++) {
-            int asked = shard;
-            cluster.ask(shard, built, Duration.ZERO, outcome -> {
-                if (outcome instanceof Cluster.Answered(Reply reply)) {
-                    answers.byShard.put(asked, reply);
-                }
-                if (++answers.ended == answers.shards) {
-                    done.accept(answers);
-                }
-            });
-        }
-        return answers;
+    /**
+     * Calls back once every shard has answered or failed to. Each reply is handed over as it comes and is not kept, since
+     * thousands of them may not fit in memory.
+     */
+    void askAll(Request.Builder request, BiConsumer<Integer, Reply> each, Consumer<Heard> done) {
+        askAll(request, each, _ -> {}, done);
     }
 
-    /** What the shards said to one request. */
-    static final class Answers {
-        private final SortedMap<Integer, Reply> byShard = new TreeMap<>();
-        private final int shards;
-        private int ended;
+    /** Also calls back, first, when the last shard is asked. */
+    void askAll(
+            Request.Builder request, BiConsumer<Integer, Reply> each, Consumer<Heard> allAsked, Consumer<Heard> done) {
+        Heard heard = new Heard(count());
+        Request built = request.build();
+        Round.Question question = (shard, ended) -> cluster.ask(shard, built, Duration.ZERO, outcome -> {
+            if (outcome instanceof Cluster.Answered(Reply reply)) {
+                heard.answered.set(shard);
+                each.accept(shard, reply);
+            }
+            ended.run();
+        });
+        Round.run(loop, count(), question, () -> allAsked.accept(heard), () -> done.accept(heard));
+    }
 
-        private Answers(int shards) {
+    /** Which shards have answered one request. */
+    static final class Heard {
+        private static final int MOST_NAMED = 20;
+
+        private final BitSet answered = new BitSet();
+        private final int shards;
+
+        private Heard(int shards) {
             this.shards = shards;
         }
 
-        SortedMap<Integer, Reply> byShard() {
-            return byShard;
-        }
-
-        <T> List<T> all(Function<Reply, List<T>> items) {
-            return byShard.values().stream()
-                    .flatMap(reply -> items.apply(reply).stream())
-                    .toList();
-        }
-
         boolean complete() {
-            return byShard.size() == shards;
+            return answered.cardinality() == shards;
+        }
+
+        IntStream answered() {
+            return answered.stream();
         }
 
         List<Integer> unanswered() {
             return IntStream.range(0, shards)
-                    .filter(shard -> !byShard.containsKey(shard))
+                    .filter(shard -> !answered.get(shard))
                     .boxed()
                     .toList();
         }
 
         Problem incomplete(String consequence) {
-            return Problem.unavailable("Shards " + unanswered() + " did not answer, so " + consequence + ".");
+            List<Integer> silent = unanswered();
+            String named = silent.size() <= MOST_NAMED
+                    ? silent.toString()
+                    : silent.subList(0, MOST_NAMED) + " and " + (silent.size() - MOST_NAMED) + " more";
+            return Problem.unavailable("Shards " + named + " did not answer, so " + consequence + ".");
         }
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record Topology(long version, List<Node> nodes, List<Group> groups) {
 
-    /** @param zone empty if it names none */
+    /** One node. Its zone is empty if it names none. */
     public record Node(int id, String url, String zone, State state) {}
 
     /** What the directory makes of a node. */

@@ -1,75 +1,92 @@
 package larkspur.api;
 
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.ToLongFunction;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import larkspur.intake.v1.Job;
+import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import tools.jackson.core.JsonGenerator;
 
 /** A bulk job, joined from the parts that the shards run. It is never called finished on behalf of a shard that can't say so. */
-record WholeJob(Map<Integer, Job> parts, Shards.Answers answers) {
-    /** Every job that any shard told of, newest first. */
-    static List<WholeJob> allOf(Shards.Answers answers) {
+final class WholeJob {
+    private final StartJob spec;
+    private final BitSet shards = new BitSet();
+    private final Set<Job.State> states = EnumSet.noneOf(Job.State.class);
+    private boolean specsDiffer;
+    private long startedAt = Long.MAX_VALUE;
+    private long matched;
+    private long done;
+    private long refused;
+
+    private WholeJob(StartJob spec) {
+        this.spec = spec;
+    }
+
+    /** Asks every shard, and calls back with each job that any told of, newest first. */
+    static void gather(Shards shards, Request.Builder request, BiConsumer<List<WholeJob>, Shards.Heard> then) {
         Map<String, WholeJob> byId = new LinkedHashMap<>();
-        answers.byShard().forEach((shard, reply) -> {
-            for (Job part : reply.getJobs().getJobsList()) {
-                byId.computeIfAbsent(part.getSpec().getId(), _ -> new WholeJob(new TreeMap<>(), answers))
-                        .parts()
-                        .put(shard, part);
-            }
-        });
-        return byId.values().stream()
-                .sorted(Comparator.comparingLong(WholeJob::startedAt).reversed())
-                .toList();
+        shards.askAll(
+                request,
+                (shard, reply) -> {
+                    for (Job part : reply.getJobs().getJobsList()) {
+                        byId.computeIfAbsent(part.getSpec().getId(), _ -> new WholeJob(part.getSpec()))
+                                .add(shard, part);
+                    }
+                },
+                heard -> then.accept(
+                        byId.values().stream()
+                                .sorted(Comparator.comparingLong((WholeJob job) -> job.startedAt)
+                                        .reversed())
+                                .toList(),
+                        heard));
     }
 
     StartJob spec() {
-        return parts.values().iterator().next().getSpec();
+        return spec;
     }
 
-    boolean differsFrom(StartJob spec) {
-        return parts.values().stream().anyMatch(part -> !part.getSpec().equals(spec));
+    boolean differsFrom(StartJob other) {
+        return specsDiffer || !spec.equals(other);
     }
 
     boolean hasPart(Job.State state) {
-        return parts.values().stream().anyMatch(part -> part.getState() == state);
+        return states.contains(state);
     }
 
-    static void write(JsonGenerator json, WholeJob job) {
-        json.writeStringProperty("id", job.spec().getId())
-                .writeStringProperty("verb", Json.name(job.spec().getVerb()));
-        Json.object(json, "filter", job.spec().getFilter(), Filters::write);
-        json.writeStringProperty("state", Json.name(job.state()));
-        Json.time(json, "started_at", job.startedAt());
-        json.writeNumberProperty("matched", job.sum(Job::getMatched))
-                .writeNumberProperty("done", job.sum(Job::getDone))
-                .writeNumberProperty("refused", job.sum(Job::getRefused));
-        Json.numbers(json, "missing_shards", job.missingShards());
-        Json.numbers(json, "unanswered_shards", job.answers().unanswered());
+    void write(JsonGenerator json, Shards.Heard heard) {
+        List<Integer> missing =
+                heard.answered().filter(shard -> !shards.get(shard)).boxed().toList();
+        json.writeStringProperty("id", spec.getId()).writeStringProperty("verb", Json.name(spec.getVerb()));
+        Json.object(json, "filter", spec.getFilter(), Filters::write);
+        json.writeStringProperty("state", Json.name(state(heard, missing)));
+        Json.time(json, "started_at", startedAt);
+        json.writeNumberProperty("matched", matched)
+                .writeNumberProperty("done", done)
+                .writeNumberProperty("refused", refused);
+        Json.numbers(json, "missing_shards", missing);
+        Json.numbers(json, "unanswered_shards", heard.unanswered());
     }
 
-    private Job.State state() {
-        if (hasPart(Job.State.RUNNING) || !answers.complete()) {
+    private void add(int shard, Job part) {
+        shards.set(shard);
+        states.add(part.getState());
+        specsDiffer |= !part.getSpec().equals(spec);
+        startedAt = Math.min(startedAt, part.getStartedAt());
+        matched += part.getMatched();
+        done += part.getDone();
+        refused += part.getRefused();
+    }
+
+    private Job.State state(Shards.Heard heard, List<Integer> missing) {
+        if (hasPart(Job.State.RUNNING) || !heard.complete()) {
             return Job.State.RUNNING;
         }
-        return hasPart(Job.State.STOPPED) || !missingShards().isEmpty() ? Job.State.STOPPED : Job.State.FINISHED;
-    }
-
-    private List<Integer> missingShards() {
-        return answers.byShard().keySet().stream()
-                .filter(shard -> !parts.containsKey(shard))
-                .toList();
-    }
-
-    private long startedAt() {
-        return parts.values().stream().mapToLong(Job::getStartedAt).min().orElseThrow();
-    }
-
-    private long sum(ToLongFunction<Job> count) {
-        return parts.values().stream().mapToLong(count).sum();
+        return hasPart(Job.State.STOPPED) || !missing.isEmpty() ? Job.State.STOPPED : Job.State.FINISHED;
     }
 }

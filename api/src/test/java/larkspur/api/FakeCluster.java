@@ -2,6 +2,7 @@ package larkspur.api;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +18,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 
-/** Three nodes and three shards that answer as a test tells them to, and record what they were asked. */
+/** Nodes and shards, three of each at first, that answer as a test tells them to, and record what they were asked. */
 final class FakeCluster implements Cluster {
     static final long NOW_MILLIS = 1_799_141_400_000L;
     static final Duration TIMEOUT = Duration.ofSeconds(5);
@@ -30,7 +31,19 @@ final class FakeCluster implements Cluster {
     BiFunction<Integer, Request, Outcome> shards =
             (_, request) -> answer(Reply.newBuilder().setOrder(order(request.getPlace())));
 
+    final List<Topology.State> states = new ArrayList<>(Collections.nCopies(3, Topology.State.ACTIVE));
+    final List<Topology.Group> groups = new ArrayList<>();
+    BiFunction<Integer, Topology.Action, Topology.Result> directory = (_, _) -> new Topology.NoAnswer();
+    int shardCount = 3;
+
+    /** How long a shard that is up takes to answer. */
+    Duration latency = Duration.ZERO;
+
+    /** The most requests that such shards had at one moment. */
+    int mostInFlight;
+
     private final Loop loop;
+    private int inFlight;
 
     FakeCluster(Loop loop) {
         this.loop = loop;
@@ -69,7 +82,7 @@ final class FakeCluster implements Cluster {
 
     @Override
     public int shards() {
-        return 3;
+        return shardCount;
     }
 
     @Override
@@ -82,9 +95,31 @@ final class FakeCluster implements Cluster {
         asked.add(new Asked(shard, request, wait));
         if (down.contains(shard)) {
             loop.schedule(TIMEOUT, () -> callback.accept(Undecided.UNAVAILABLE));
-        } else {
+        } else if (latency.isZero()) {
             callback.accept(shards.apply(shard, request));
+        } else {
+            mostInFlight = Math.max(mostInFlight, ++inFlight);
+            loop.schedule(latency, () -> {
+                inFlight--;
+                callback.accept(shards.apply(shard, request));
+            });
         }
+    }
+
+    @Override
+    public Topology topology() {
+        return new Topology(
+                7,
+                ClusterEndpoints.upTo(states.size()).stream()
+                        .map(id -> new Topology.Node(
+                                id, "http://" + id + ".test", id == 0 ? "" : "z" + id, states.get(id)))
+                        .toList(),
+                groups);
+    }
+
+    @Override
+    public void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
+        callback.accept(directory.apply(node, action));
     }
 
     @Override

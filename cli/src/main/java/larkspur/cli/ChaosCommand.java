@@ -38,7 +38,7 @@ final class ChaosCommand implements Callable<Integer> {
     private static final int MOST_ROUNDS = 20;
     private static final int HIGHEST_RATE = 10_000;
     private static final int SEEDS = 1_000_000;
-    /** Lets leaders return, and shows that orders flow, before the next fault takes the blame for a stall. */
+    /** Shows that orders flow, before the next fault takes the blame for a stall. */
     private static final Duration CALM = Duration.ofSeconds(3);
 
     @Spec
@@ -142,6 +142,7 @@ final class ChaosCommand implements Callable<Integer> {
                 () -> !load.isAlive()
                         || api.get("/v1/cluster").at("/backlog/accepted").asLong() > 0);
         out.printf("Offering %,d orders a second of `flash`.%n%n", rate);
+        havoc.awaitRest();
         fleet.pause(CALM);
         List<Instant> times = new ArrayList<>(List.of(Instant.now()));
         for (Blow blow : schedule) {

@@ -108,7 +108,8 @@ final class DeadLettersCommand {
             Table.of(jobs.path("jobs"), "id", "state", "started_at", "matched", "done", "refused", "filter")
                     .print(out);
             if (!jobs.path("unanswered_shards").isEmpty()) {
-                out.println("These shards did not answer: " + jobs.path("unanswered_shards"));
+                out.println("These shards did not answer: "
+                        + Table.few(jobs.path("unanswered_shards").valueStream()));
             }
         });
     }

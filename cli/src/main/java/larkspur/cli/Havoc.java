@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
 /** Deals blows. Each ends with every node ready again, so that only one disk is ever lost at a time. */
 record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables) {
@@ -23,7 +24,21 @@ record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables)
 
     void deal(Blow blow) throws IOException, InterruptedException {
         workOf(blow).run();
+        awaitRest();
+    }
+
+    /** A blow to a node that leads nothing would be too easy to survive. */
+    void awaitRest() throws IOException, InterruptedException {
         fleet.awaitReady();
+        Api api = cluster.api();
+        fleet.await("every node to lead its share again", () -> {
+            JsonNode status = StatusCommand.read(api);
+            return new Moves(status.path("moves")).underWay() == 0
+                    && status.path("nodes")
+                            .valueStream()
+                            .filter(node -> node.path("up").asBoolean())
+                            .allMatch(node -> StatusCommand.leads(node) > 0);
+        });
     }
 
     private Work workOf(Blow blow) {

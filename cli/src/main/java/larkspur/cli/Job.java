@@ -67,6 +67,8 @@ record Job(JsonNode json) {
     }
 
     private String shards(String field, String phrase) {
-        return json.path(field).isEmpty() ? "" : phrase + json.path(field);
+        return json.path(field).isEmpty()
+                ? ""
+                : phrase + Table.few(json.path(field).valueStream());
     }
 }

@@ -45,6 +45,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             UpCommand.class,
             DownCommand.class,
             StatusCommand.class,
+            NodesCommand.class,
             DeadLettersCommand.class,
             LoadCommand.class,
             VerifyCommand.class,

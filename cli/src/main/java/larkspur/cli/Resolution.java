@@ -1,10 +1,6 @@
 package larkspur.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
@@ -103,15 +99,19 @@ abstract sealed class Resolution implements Callable<Integer> {
         }
         DeadLettersCommand.printCauses(preview, filter, aside);
         if (!yes) {
-            confirm(matched, aside);
+            operator.confirm("%,d matched. Go on and %s? [y/N]".formatted(matched, verb), "y|yes");
         }
 
         var job = new Job(api.post(jobs, body));
         aside.printf("The job goes on even if you leave. To stop it: larkspur dead-letters stop %s%n", job.id());
+        Duration asking = Duration.ZERO;
         while (job.isRunning()) {
             aside.println(job.describe());
-            Thread.sleep(BETWEEN_REPORTS);
+            // Each report asks every shard, so in a large cluster they come less often.
+            Thread.sleep(BETWEEN_REPORTS.plus(asking.multipliedBy(4)));
+            long startNanos = System.nanoTime();
             job = new Job(api.get(Job.path(job.id())));
+            asking = Duration.ofNanos(System.nanoTime() - startNanos);
         }
         Job ended = job;
         operator.print(ended.json(), out -> out.println(ended.describe()));
@@ -119,17 +119,5 @@ abstract sealed class Resolution implements Callable<Integer> {
             aside.printf("The refused ones stay in `larkspur dead-letters list`: %s.%n", whyRefused);
         }
         return ended.succeeded() ? ExitCode.OK : ExitCode.SOFTWARE;
-    }
-
-    private void confirm(long matched, PrintWriter aside) throws IOException {
-        aside.printf("%,d matched. Go on and %s? [y/N] ", matched, verb).flush();
-        String answer = new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
-        if (answer == null) {
-            aside.println();
-            throw new Failure("nothing was done, since nobody answered. In a script, add --yes");
-        }
-        if (!answer.strip().matches("(?i)y|yes")) {
-            throw new Failure("nothing was done");
-        }
     }
 }

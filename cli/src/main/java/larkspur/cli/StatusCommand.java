@@ -1,42 +1,66 @@
 package larkspur.cli;
 
-import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import java.io.PrintWriter;
+import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "status", description = "Show the nodes, the providers and the backlog.")
+@Command(name = "status", description = "Show the nodes, the providers, the backlog and any moves.")
 final class StatusCommand implements Callable<Integer> {
+    private static final int MOST_NODES_SHOWN = 50;
+
     @Mixin
     private OperatorOptions operator;
 
     @Override
     public Integer call() throws InterruptedException {
-        JsonNode cluster = operator.api().get("/v1/cluster");
+        JsonNode cluster = read(operator.api());
         operator.print(cluster, out -> describe(cluster, out));
         return ExitCode.OK;
     }
 
+    /** Every page, as one. */
+    static JsonNode read(Api api) throws InterruptedException {
+        var cluster = (ObjectNode) api.get("/v1/cluster");
+        while (cluster.hasNonNull("next_cursor")) {
+            JsonNode page = api.get("/v1/cluster?cursor="
+                    + Api.escape(cluster.path("next_cursor").asString()));
+            page.path("nodes").forEach(cluster.withArrayProperty("nodes")::add);
+            cluster.set("next_cursor", page.path("next_cursor"));
+        }
+        return cluster;
+    }
+
     static void describe(JsonNode cluster, PrintWriter out) {
         var table = new Table("NODE", "URL", "STATE", "REPLICAS", "LEADS", "PAYMENT", "WAREHOUSE");
-        for (JsonNode node : cluster.path("nodes")) {
+        JsonNode nodes = cluster.path("nodes");
+        List<JsonNode> shown = nodes.valueStream()
+                .filter(node -> nodes.size() <= MOST_NODES_SHOWN || !isWell(node))
+                .toList();
+        for (JsonNode node : shown) {
             table.add(
                     node.path("id"),
                     node.path("url"),
                     state(node),
                     node.path("replicas").size(),
-                    replicas(node)
-                            .filter(replica -> replica.path("leader").equals(node.path("id")))
-                            .count(),
+                    leads(node),
                     gate(node, "payment"),
                     gate(node, "warehouse"));
         }
         table.print(out);
+        if (shown.size() < nodes.size()) {
+            out.printf(
+                    "%,d nodes are ready, find both providers ok, and are not shown.%n", nodes.size() - shown.size());
+        }
 
         JsonNode backlog = cluster.path("backlog");
         out.printf(
@@ -51,21 +75,55 @@ final class StatusCommand implements Callable<Integer> {
         long parked = backlog.path("dead_letters").asLong();
         out.printf("Dead letters: %,d%s%n", parked, parked == 0 ? "" : " (see `larkspur dead-letters causes`)");
         if (!backlog.path("unanswered_shards").isEmpty()) {
-            out.println(
-                    "These shards did not answer, and are left out of the sums: " + backlog.path("unanswered_shards"));
+            out.println("These shards did not answer, and are left out of the sums: "
+                    + Table.few(backlog.path("unanswered_shards").valueStream()));
         }
+        new Moves(cluster.path("moves")).print(out);
+        nodes.forEach(node -> describeWaits(node, out));
     }
 
+    private static void describeWaits(JsonNode node, PrintWriter out) {
+        replicas(node)
+                .filter(replica -> !replica.path("waiting_for").isEmpty())
+                .collect(groupingBy(
+                        replica -> Table.few(replica.path("waiting_for").valueStream()), TreeMap::new, toList()))
+                .forEach((awaited, waiting) -> out.printf(
+                        "Node %s waits for node %s before it takes part in %s.%n",
+                        node.path("id"), awaited, Table.few(waiting.stream().map(Moves::name))));
+    }
+
+    private static boolean isWell(JsonNode node) {
+        return state(node).equals("ready")
+                && Stream.of("payment", "warehouse")
+                        .allMatch(provider -> gate(node, provider).equals("ok"));
+    }
+
+    /** What the node says of itself, and what the directory makes of it. */
     private static String state(JsonNode node) {
+        String listed = node.path("state").asString();
+        return switch (listed) {
+            case "active" -> health(node);
+            case "drained", "gone" -> listed;
+            case String _ -> health(node) + ", " + listed;
+        };
+    }
+
+    private static String health(JsonNode node) {
         if (!node.path("up").asBoolean()) {
             return "down";
         }
         if (node.path("ready").asBoolean()) {
             return "ready";
         }
-        String awaited = list(
+        String awaited = Table.few(
                 replicas(node).flatMap(replica -> replica.path("waiting_for").valueStream()));
         return awaited.isEmpty() ? "catching up" : "waiting for node " + awaited;
+    }
+
+    static long leads(JsonNode node) {
+        return replicas(node)
+                .filter(replica -> replica.path("leader").equals(node.path("id")))
+                .count();
     }
 
     /** How one node sees a provider. */
@@ -73,7 +131,7 @@ final class StatusCommand implements Callable<Integer> {
         for (JsonNode gate : node.path("gates")) {
             if (gate.path("provider").asString().equals(provider)) {
                 if (!gate.path("down_operations").isEmpty()) {
-                    return "down: " + list(gate.path("down_operations").valueStream());
+                    return "down: " + Table.few(gate.path("down_operations").valueStream());
                 }
                 JsonNode limit = gate.path("calls_per_second");
                 return limit.isNumber() ? "held to %,.0f/s".formatted(limit.asDouble()) : "ok";
@@ -84,9 +142,5 @@ final class StatusCommand implements Callable<Integer> {
 
     private static Stream<JsonNode> replicas(JsonNode node) {
         return node.path("replicas").valueStream();
-    }
-
-    private static String list(Stream<JsonNode> values) {
-        return values.map(Table::text).distinct().collect(joining(", "));
     }
 }

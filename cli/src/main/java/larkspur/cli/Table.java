@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Rows in aligned columns. */
 final class Table {
+    private static final int FEW = 6;
+
     private final List<List<String>> rows = new ArrayList<>();
 
     Table(String... headings) {
@@ -43,6 +46,14 @@ final class Table {
                 .mapToObj(width -> "%-" + width + "s")
                 .collect(Collectors.joining("  "));
         rows.forEach(row -> out.println(format.formatted(row.toArray()).stripTrailing()));
+    }
+
+    /** The first few of perhaps thousands, as a phrase. */
+    static String few(Stream<?> values) {
+        List<String> all = values.map(Table::text).distinct().toList();
+        return all.size() <= FEW
+                ? String.join(", ", all)
+                : "%s and %,d more".formatted(String.join(", ", all.subList(0, FEW)), all.size() - FEW);
     }
 
     /** A value as plain text. It may be a user's, so it is not allowed to steer the terminal. */

@@ -1,0 +1,98 @@
+package larkspur.api;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.core.JsonGenerator;
+
+/** The map as operators see it: what each node holds, and which groups are not as they should be. It asks nobody. */
+final class MapView {
+    private static final int MOST_GROUPS_SHOWN = 100;
+
+    /** The worst first. */
+    private enum Condition {
+        /** It lacks a copy, and no node has room for another. */
+        DEGRADED,
+        /** It lacks a copy, which is being rebuilt. */
+        REPAIRING,
+        MOVING,
+        SETTLED
+    }
+
+    private final Topology map;
+    private final int[] holds;
+    private final int[] target;
+
+    MapView(Topology map) {
+        this.map = map;
+        holds = new int[map.nodes().size()];
+        target = new int[map.nodes().size()];
+        for (Topology.Group group : map.groups()) {
+            Stream.concat(group.voters().stream(), group.learners().stream()).forEach(node -> holds[node]++);
+            group.target().forEach(node -> target[node]++);
+        }
+    }
+
+    List<Topology.Node> nodes() {
+        return map.nodes();
+    }
+
+    /** By its number, as a caller wrote it. */
+    Optional<Topology.Node> node(String number) {
+        return Optional.of(number)
+                .filter(text -> text.matches("\\d{1,9}"))
+                .map(Integer::parseInt)
+                .filter(id -> id < map.nodes().size())
+                .map(map.nodes()::get);
+    }
+
+    static void writeIdentity(JsonGenerator json, Topology.Node node) {
+        json.writeNumberProperty("id", node.id()).writeStringProperty("url", node.url());
+        Json.text(json, "zone", node.zone());
+        json.writeStringProperty("state", Json.name(node.state()));
+    }
+
+    void writeNode(JsonGenerator json, Topology.Node node) {
+        writeIdentity(json, node);
+        json.writeNumberProperty("holds", holds[node.id()]).writeNumberProperty("target", target[node.id()]);
+    }
+
+    void writeMoves(JsonGenerator json) {
+        List<Topology.Group> unsettled = map.groups().stream()
+                .filter(group -> condition(group) != Condition.SETTLED)
+                .sorted(Comparator.comparing(this::condition))
+                .toList();
+        json.writeObjectPropertyStart("moves").writeNumberProperty("version", map.version());
+        for (Condition kind : List.of(Condition.MOVING, Condition.REPAIRING, Condition.DEGRADED)) {
+            json.writeNumberProperty(
+                    Json.name(kind),
+                    unsettled.stream().filter(group -> condition(group) == kind).count());
+        }
+        Json.objects(json, "groups", unsettled.stream().limit(MOST_GROUPS_SHOWN).toList(), this::writeGroup);
+        json.writeEndObject();
+    }
+
+    private void writeGroup(JsonGenerator json, Topology.Group group) {
+        json.writeStringProperty("service", group.service())
+                .writeNumberProperty("shard", group.shard())
+                .writeStringProperty("state", Json.name(condition(group)));
+        Json.numbers(json, "voters", group.voters());
+        Json.numbers(json, "learners", group.learners());
+        Json.numbers(json, "target", group.target());
+    }
+
+    private Condition condition(Topology.Group group) {
+        if (copiesAmong(group.voters()) >= group.target().size()) {
+            return group.moving() ? Condition.MOVING : Condition.SETTLED;
+        }
+        return group.moving() ? Condition.REPAIRING : Condition.DEGRADED;
+    }
+
+    private long copiesAmong(List<Integer> nodes) {
+        return nodes.stream()
+                .map(node -> map.nodes().get(node).state())
+                .filter(state -> state != Topology.State.LOST && state != Topology.State.GONE)
+                .count();
+    }
+}

@@ -1,0 +1,42 @@
+package larkspur.api;
+
+/** The nodes as the directory knows them, and what an operator can do to one. */
+final class NodeEndpoints {
+    private final Cluster cluster;
+
+    NodeEndpoints(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    Runnable list(Call call) {
+        return () -> call.ok(json -> {
+            MapView map = new MapView(cluster.topology());
+            Json.objects(json, "nodes", map.nodes(), map::writeNode);
+            map.writeMoves(json);
+        });
+    }
+
+    Route.Endpoint acting(Topology.Action action) {
+        return call -> {
+            int node = new MapView(cluster.topology())
+                    .node(call.id())
+                    .orElseThrow(() -> Problem.notFound("There is no such node. /v1/nodes lists their numbers."))
+                    .id();
+            return () -> cluster.act(node, action, result -> answer(call, node, result));
+        };
+    }
+
+    private void answer(Call call, int node, Topology.Result result) {
+        switch (result) {
+            case Topology.Done _ -> {
+                MapView map = new MapView(cluster.topology());
+                call.respond(Json.response(
+                        202, json -> map.writeNode(json, map.nodes().get(node))));
+            }
+            case Topology.Refused(String reason) -> call.fail(new Problem(409, "unsafe", reason));
+            case Topology.NoAnswer _ ->
+                call.fail(Problem.unavailable(
+                        "The directory did not answer, and may have acted. Send the request again."));
+        }
+    }
+}

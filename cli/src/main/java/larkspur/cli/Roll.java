@@ -1,0 +1,84 @@
+package larkspur.cli;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import tools.jackson.databind.JsonNode;
+
+/** The directory's roll of nodes, as the API reported it. Reading it asks no other node, so it can be polled. */
+record Roll(JsonNode json) {
+    private static final Duration BETWEEN_READS = Duration.ofSeconds(1);
+    private static final int READS_BEFORE_A_HINT = 30;
+
+    static Roll read(Api api) throws InterruptedException {
+        return new Roll(api.get("/v1/nodes"));
+    }
+
+    static JsonNode act(Api api, int node, String verb) throws InterruptedException {
+        return api.post("/v1/nodes/" + node + "/" + verb, "");
+    }
+
+    /** Reads the roll until it is as wanted, and prints each change in the progress. */
+    static Roll follow(Api api, Predicate<Roll> wanted, Function<Roll, String> progress, PrintWriter out)
+            throws InterruptedException {
+        String shown = "";
+        int unchanged = 0;
+        Roll roll = read(api);
+        while (!wanted.test(roll)) {
+            String now = progress.apply(roll);
+            if (!now.equals(shown)) {
+                out.println(now);
+                shown = now;
+                unchanged = 0;
+            } else if (++unchanged == READS_BEFORE_A_HINT) {
+                out.println(
+                        "This takes a while. A large store is being copied, or `larkspur status` shows who is down.");
+            }
+            Thread.sleep(BETWEEN_READS);
+            roll = read(api);
+        }
+        return roll;
+    }
+
+    /** Returns when these nodes hold nothing. */
+    static Roll drain(Api api, List<Integer> nodes, PrintWriter out) throws InterruptedException {
+        for (int node : nodes) {
+            act(api, node, "drain");
+        }
+        // Another node's map may be older, and not yet show the drain.
+        long since = read(api).moves().version();
+        return follow(
+                api,
+                roll -> nodes.stream().allMatch(node -> roll.isDrained(node, since)),
+                roll -> "Draining: " + roll.holdings(nodes),
+                out);
+    }
+
+    Moves moves() {
+        return new Moves(json.path("moves"));
+    }
+
+    JsonNode node(int id) {
+        return json.path("nodes").path(id);
+    }
+
+    /** Empty if there is no such node. */
+    String state(int id) {
+        return node(id).path("state").asString("");
+    }
+
+    String holdings(List<Integer> nodes) {
+        return Table.few(nodes.stream()
+                .map(id -> "node %d holds %,d replicas"
+                        .formatted(id, node(id).path("holds").asLong())));
+    }
+
+    private boolean isDrained(int id, long since) {
+        if (moves().version() >= since && !state(id).startsWith("drain")) {
+            throw new Failure("node %d is no longer draining: it is %s".formatted(id, state(id)));
+        }
+        return state(id).equals("drained");
+    }
+}
