@@ -179,6 +179,7 @@ final class LeaderStore implements Store {
 
     void depose() {
         deposed = true;
+        draft.discard();
         if (leader != null) {
             leader.deposed();
         }

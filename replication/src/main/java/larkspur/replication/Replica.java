@@ -1,7 +1,6 @@
 package larkspur.replication;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
 import java.util.function.Function;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
@@ -10,7 +9,6 @@ import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.Corruption;
-import larkspur.storage.Effects;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Position;
 import larkspur.storage.Rows;
@@ -237,7 +235,7 @@ final class Replica {
             } else {
                 ByteString effects = log.read(entry.index());
                 bytes += effects.size();
-                rows.apply(effects.isEmpty() ? List.of() : Effects.decode(effects), entry);
+                rows.apply(effects, entry);
             }
         }
         log.release(target - ENTRIES_KEPT_IN_HEAP);

@@ -1,64 +1,147 @@
 package larkspur.storage;
 
-import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
+import larkspur.storage.Effect.Kind;
 
-/** Blocks of one growing array, named by offsets above zero. A freed block waits for the next of about its size. */
+/**
+ * The bytes of a layer's rows, in pages. Rows live for seconds, which is just long enough to be copied and promoted, so as
+ * objects they cost the collector a quarter of the core. A row is named by a number, which is never {@link #NONE}. The block
+ * that was freed last is the next to be used for a row of about its size, so short-lived rows keep to a few warm pages.
+ */
 final class Arena {
+    static final int NONE = 0;
+
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+
+    // A block's fields. The key's length shares its word with the kind, and the value follows the key.
+    private static final int KEY_LENGTH = 0;
+    private static final int VALUE_LENGTH = 4;
+    private static final int KEY = 8;
+    private static final int KIND_BITS = 3;
+
     private static final int STEP_BYTES = 32;
     private static final int LARGEST_STEPPED_BYTES = 1024;
     private static final int STEPPED_CLASSES = LARGEST_STEPPED_BYTES / STEP_BYTES;
+    private static final int PAGE_BYTES = 32 << 10;
+    private static final int STEPS_IN_PAGE = PAGE_BYTES / STEP_BYTES;
 
-    /** The first free block of each size. Each free block starts with the offset of the next. */
+    /** The first free block of each size. Each free block starts with the number of the next. */
     private final int[] free = new int[STEPPED_CLASSES + Integer.SIZE];
 
-    private byte[] bytes = new byte[LARGEST_STEPPED_BYTES];
-    private ByteBuffer view = ByteBuffer.wrap(bytes);
-    private int end = STEP_BYTES;
+    private byte[][] pages = {{}};
+    private int pageCount = 1;
+    private int unused = NONE;
+    private int unusedBytes;
 
-    /** Valid until the next allocation. */
-    byte[] bytes() {
-        return bytes;
+    /** Copies the reader's current effect. */
+    int store(Kind kind, EffectReader effect) {
+        int keyLength = effect.keyEnd - effect.keyAt;
+        int valueLength = effect.valueEnd - effect.valueAt;
+        int row = allocate(KEY + keyLength + valueLength);
+        byte[] page = page(row);
+        int at = offset(row);
+        INT.set(page, at + KEY_LENGTH, keyLength << KIND_BITS | kind.number);
+        INT.set(page, at + VALUE_LENGTH, valueLength);
+        System.arraycopy(effect.bytes, effect.keyAt, page, at + KEY, keyLength);
+        System.arraycopy(effect.bytes, effect.valueAt, page, at + KEY + keyLength, valueLength);
+        return row;
     }
 
-    int getInt(int offset) {
-        return view.getInt(offset);
+    void free(int row) {
+        int sizeClass = sizeClass(usedBytes(row));
+        INT.set(page(row), offset(row), free[sizeClass]);
+        free[sizeClass] = row;
     }
 
-    void putInt(int offset, int value) {
-        view.putInt(offset, value);
+    Kind kind(int row) {
+        return Kind.of(field(row, KEY_LENGTH) & ((1 << KIND_BITS) - 1));
     }
 
-    int allocate(int size) {
-        int block = free[sizeClass(size)];
-        if (block != 0) {
-            free[sizeClass(size)] = getInt(block);
-            return block;
+    boolean hasKey(int row, byte[] bytes, int from, int to) {
+        int at = offset(row) + KEY;
+        return Arrays.equals(page(row), at, at + keyLength(row), bytes, from, to);
+    }
+
+    int keyLength(int row) {
+        return field(row, KEY_LENGTH) >>> KIND_BITS;
+    }
+
+    int keyByte(int row, int index) {
+        return Byte.toUnsignedInt(page(row)[offset(row) + KEY + index]);
+    }
+
+    Key key(int row) {
+        int at = offset(row) + KEY;
+        return new Key(Arrays.copyOfRange(page(row), at, at + keyLength(row)));
+    }
+
+    ByteString value(int row) {
+        return ByteString.copyFrom(page(row), offset(row) + KEY + keyLength(row), field(row, VALUE_LENGTH));
+    }
+
+    int blockBytes(int row) {
+        return roundUp(usedBytes(row));
+    }
+
+    private int usedBytes(int row) {
+        return KEY + keyLength(row) + field(row, VALUE_LENGTH);
+    }
+
+    private int field(int row, int field) {
+        return (int) INT.get(page(row), offset(row) + field);
+    }
+
+    private byte[] page(int row) {
+        return pages[row / STEPS_IN_PAGE];
+    }
+
+    private static int offset(int row) {
+        return (row & (STEPS_IN_PAGE - 1)) * STEP_BYTES;
+    }
+
+    private int allocate(int size) {
+        int sizeClass = sizeClass(size);
+        int row = free[sizeClass];
+        if (row != NONE) {
+            free[sizeClass] = field(row, 0);
+            return row;
         }
-        block = end;
-        end = Math.addExact(end, blockBytes(size));
-        if (end > bytes.length) {
-            bytes = Arrays.copyOf(bytes, Math.addExact(end, end / 2));
-            view = ByteBuffer.wrap(bytes);
+        int bytes = roundUp(size);
+        if (size > LARGEST_STEPPED_BYTES) {
+            return addPage(bytes);
         }
-        return block;
+        if (bytes > unusedBytes) {
+            unused = addPage(PAGE_BYTES);
+            unusedBytes = PAGE_BYTES;
+        }
+        row = unused;
+        unused += bytes / STEP_BYTES;
+        unusedBytes -= bytes;
+        return row;
     }
 
-    void free(int block, int size) {
-        putInt(block, free[sizeClass(size)]);
-        free[sizeClass(size)] = block;
+    private int addPage(int bytes) {
+        if (pageCount == pages.length) {
+            pages = Arrays.copyOf(pages, 2 * pageCount);
+        }
+        pages[pageCount] = new byte[bytes];
+        return Math.multiplyExact(pageCount++, STEPS_IN_PAGE);
     }
 
     /** Small sizes round up to a step, and large ones to a power of two. */
-    static int blockBytes(int size) {
+    private static int roundUp(int size) {
         return size <= LARGEST_STEPPED_BYTES
-                ? Math.ceilDiv(size, STEP_BYTES) * STEP_BYTES
+                ? (size + STEP_BYTES - 1) & -STEP_BYTES
                 : Integer.highestOneBit(size - 1) << 1;
     }
 
     private static int sizeClass(int size) {
         return size <= LARGEST_STEPPED_BYTES
                 ? (size - 1) / STEP_BYTES
-                : STEPPED_CLASSES + Integer.numberOfTrailingZeros(blockBytes(size));
+                : STEPPED_CLASSES + Integer.numberOfTrailingZeros(roundUp(size));
     }
 }

@@ -1,7 +1,7 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One store's rows as of its last checkpoint. The loop reads while one other thread writes. */
@@ -12,14 +12,14 @@ public interface Database extends AutoCloseable {
     @Nullable
     ByteString get(Key key);
 
-    /** A cursor that ends before this key. */
-    Cursor cursor(Key to);
+    /** A cursor that ends before {@code to}, and is never sent before {@code from}. */
+    Cursor cursor(Key from, Key to);
 
     /** The last entry that has been written. */
     Position checkpoint();
 
     /** Applies the effects in order and moves the checkpoint. All of it is durable on return, and a crash keeps all or none. */
-    void write(List<Effect> effects, Position checkpoint);
+    void write(Stream<Effect> effects, Position checkpoint);
 
     /** Makes a folder of files that open as this database is now, whatever is written later. */
     void export(String folder);

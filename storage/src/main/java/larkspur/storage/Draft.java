@@ -2,28 +2,37 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's view: its own uncommitted writes over the committed rows. Dropping it undoes those writes. */
+/**
+ * A leader's view: the committed rows with its own uncommitted writes. Those go straight into the rows, so that each is
+ * stored once, and committing an entry only gives up the means to take it back. Rows have one draft at a time.
+ */
 public final class Draft {
+    private static final class Entry {
+        final Undo undo = new Undo();
+        ByteString effects = ByteString.EMPTY;
+        long writtenBytes;
+        long recentBytesBefore;
+    }
+
     private final Rows rows;
-    private final Layer uncommitted = new Layer();
     private final Gaps gaps = new Gaps();
-    private final Queue<List<Effect>> sealed = new ArrayDeque<>();
-    private List<Effect> open = new ArrayList<>();
+    private final Deque<Entry> sealed = new ArrayDeque<>();
+    private final EffectBuffer openEffects = new EffectBuffer();
+    private Entry open = new Entry();
     private long uncommittedBytes;
 
     public Draft(Rows rows) {
         this.rows = rows;
+        rows.attach(this);
+        open.recentBytesBefore = rows.draftedBytes();
     }
 
     public @Nullable ByteString get(Key key) {
-        Effect effect = uncommitted.find(key);
-        return effect == null ? rows.get(key) : Layer.valueAfter(effect);
+        return rows.get(key);
     }
 
     public void scan(Key from, Key to, BiPredicate<ByteString, ByteString> visitor) {
@@ -32,7 +41,7 @@ public final class Draft {
         if (!start.isBefore(to)) {
             return;
         }
-        try (Cursor cursor = uncommitted.over(rows.cursor(from.table(), to), from.table(), to)) {
+        try (Cursor cursor = rows.cursor(start, to)) {
             Key key = cursor.seek(start);
             gaps.foundEmpty(from, key == null ? to : key);
             while (key != null && visitor.test(key.toByteString(), cursor.value())) {
@@ -53,8 +62,8 @@ public final class Draft {
                 }
             }
         }
-        uncommitted.add(effect);
-        open.add(effect);
+        rows.store(openEffects.add(effect), open.undo);
+        open.writtenBytes += effect.sizeBytes();
         uncommittedBytes += effect.sizeBytes();
     }
 
@@ -73,22 +82,55 @@ public final class Draft {
 
     /** Makes an entry of the writes since the last one, or returns null if there are none. */
     public @Nullable ByteString seal() {
-        if (open.isEmpty()) {
+        if (openEffects.sizeBytes() == 0) {
             return null;
         }
-        List<Effect> effects = open;
-        open = new ArrayList<>(effects.size());
-        sealed.add(effects);
-        return Effects.encode(effects);
+        ByteString effects = openEffects.toEntry();
+        openEffects.clear();
+        open.effects = effects;
+        sealed.add(open);
+        open = new Entry();
+        open.recentBytesBefore = rows.draftedBytes();
+        return effects;
     }
 
-    /** Moves the oldest sealed entry into the committed rows. */
-    public void commit(Position entry) {
-        List<Effect> effects = sealed.remove();
-        rows.apply(effects, entry);
-        for (Effect effect : effects) {
-            uncommitted.retire(effect);
-            uncommittedBytes -= effect.sizeBytes();
+    /** Makes the oldest sealed entry part of the committed rows. */
+    public void commit(Position position) {
+        Entry entry = sealed.remove();
+        entry.undo.commit();
+        uncommittedBytes -= entry.writtenBytes;
+        rows.reach(position);
+    }
+
+    /** Takes back every uncommitted write. The draft must not be used again. */
+    public void discard() {
+        revert();
+        sealed.clear();
+        rows.detach(this);
+    }
+
+    /** What the recent rows would take without the uncommitted writes. */
+    long committedRecentBytes() {
+        return (sealed.isEmpty() ? open : sealed.getFirst()).recentBytesBefore;
+    }
+
+    /** Lets the action see and change the committed rows alone, and then makes the uncommitted writes again on top. */
+    void beneath(Runnable action) {
+        revert();
+        action.run();
+        for (Entry entry : sealed) {
+            redo(entry, EffectBuffer.read(entry.effects));
         }
+        redo(open, openEffects.read());
+    }
+
+    private void revert() {
+        open.undo.revert();
+        sealed.reversed().forEach(entry -> entry.undo.revert());
+    }
+
+    private void redo(Entry entry, EffectReader effects) {
+        entry.recentBytesBefore = rows.draftedBytes();
+        rows.store(effects, entry.undo);
     }
 }

@@ -2,7 +2,9 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -19,8 +21,9 @@ public final class Key implements Comparable<Key> {
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+
     private final byte[] bytes;
-    private final int hash;
 
     /** Keeps the array. */
     Key(byte[] bytes) {
@@ -28,21 +31,23 @@ public final class Key implements Comparable<Key> {
             throw new IllegalArgumentException("A key needs at least the byte that names its table");
         }
         this.bytes = bytes;
-        this.hash = hash(bytes);
     }
 
-    private static int hash(byte[] bytes) {
-        ByteBuffer words = ByteBuffer.wrap(bytes);
-        long hash = SEED;
-        int at = 0;
-        for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
-            hash = mix(hash ^ words.getLong(at));
+    static int hash(byte[] bytes, int from, int to) {
+        long hash = SEED + (to - from);
+        long last = 0;
+        if (to - from < Long.BYTES) {
+            for (int at = from; at < to; at++) {
+                last = (last | Byte.toUnsignedLong(bytes[at])) << Byte.SIZE;
+            }
+        } else {
+            for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
+                hash = mix(hash ^ (long) WORD.get(bytes, at));
+            }
+            // It may overlap the word before.
+            last = (long) WORD.get(bytes, to - Long.BYTES);
         }
-        long tail = 1;
-        for (; at < bytes.length; at++) {
-            tail = tail << Byte.SIZE | Byte.toUnsignedLong(bytes[at]);
-        }
-        return Long.hashCode(mix(hash ^ tail));
+        return Long.hashCode(mix(hash ^ last));
     }
 
     private static long mix(long word) {
@@ -81,7 +86,7 @@ public final class Key implements Comparable<Key> {
 
     @Override
     public int hashCode() {
-        return hash;
+        return hash(bytes, 0, bytes.length);
     }
 
     @Override

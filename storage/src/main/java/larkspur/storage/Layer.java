@@ -1,28 +1,24 @@
 package larkspur.storage;
 
+import static larkspur.storage.Arena.NONE;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
+import java.util.stream.Stream;
+import larkspur.storage.Effect.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The latest effect on each of some rows, which hides what lies below. Each table is a hash map, and its keys are kept
- * sorted only once it has been scanned.
+ * The latest effect on each of some rows, which hides what lies below. {@link Kind#INSERT} marks a row that no lower layer
+ * shows, so that deleting it need leave nothing behind. A change that is given an {@link Undo} can be taken back.
  */
 final class Layer {
-    private static final class Table {
-        final RowMap rows = new RowMap();
-
-        @Nullable
-        NavigableSet<Key> sorted;
-    }
-
     /** A deleted range hides only lower layers. Rows of this layer that lie within it were written later. */
     private record Range(Effect effect, Key to) {
         boolean holds(Key key) {
@@ -30,107 +26,122 @@ final class Layer {
         }
     }
 
-    private final @Nullable Table[] tables = new Table[Key.TABLES];
+    private final Arena arena = new Arena();
+    private final @Nullable RowMap[] tables = new RowMap[Key.TABLES];
     private final List<Range> ranges = new ArrayList<>();
     private long heapBytes;
-    // These count effects, and may wrap. A row is stamped with the count at which it was added.
-    private int added;
-    private int retired;
 
     long heapBytes() {
         return heapBytes;
     }
 
-    /** The kind of the effect on this very key. */
-    Effect.@Nullable Kind kind(Key key) {
-        Table table = tables[key.table()];
-        return table == null ? null : table.rows.kind(key);
-    }
-
     /** The effect that decides this key, which may be a deleted range, or null if a lower layer decides it. */
     @Nullable
     Effect find(Key key) {
-        Table table = tables[key.table()];
-        Effect row = table == null ? null : table.rows.get(key);
-        if (row != null) {
-            return row;
+        RowMap table = tables[key.table()];
+        int row = table == null ? NONE : table.rowAt(table.slotOf(key));
+        if (row != NONE) {
+            return new Effect(arena.kind(row), key, arena.value(row));
         }
         Range range = rangeHolding(key);
         return range == null ? null : range.effect;
     }
 
-    static @Nullable ByteString valueAfter(Effect effect) {
-        return switch (effect.kind()) {
-            case INSERT, PUT -> effect.value();
-            case DELETE, DELETE_RANGE -> null;
-        };
+    /** Stores a row, or the mark that one is deleted. */
+    void put(EffectReader effect, @Nullable Undo undo) {
+        RowMap table = table(effect.table());
+        int slot = table.slotOf(effect);
+        int old = table.rowAt(slot);
+        Kind kind = effect.kind;
+        if (old != NONE && kind != Kind.DELETE) {
+            kind = arena.kind(old) == Kind.INSERT ? Kind.INSERT : Kind.PUT;
+        }
+        change(table, slot, effect.hash, arena.store(kind, effect), undo);
     }
 
-    void add(Effect effect) {
-        added++;
-        Table table = tables[effect.key().table()];
-        if (table == null) {
-            table = new Table();
-            tables[effect.key().table()] = table;
+    /** Drops the effect's row without a trace, if no lower layer shows one. Returns whether it did. */
+    boolean forgetNew(EffectReader effect, @Nullable Undo undo) {
+        RowMap table = table(effect.table());
+        int slot = table.slotOf(effect);
+        int row = table.rowAt(slot);
+        if (row == NONE || arena.kind(row) != Kind.INSERT) {
+            return false;
         }
-        if (effect.kind() == Effect.Kind.DELETE_RANGE) {
-            Range range = new Range(effect, Key.of(effect.value()));
-            table.rows.keys().stream().filter(range::holds).forEach(this::remove);
-            ranges.add(range);
+        change(table, slot, effect.hash, NONE, undo);
+        return true;
+    }
+
+    /** Drops what this layer has under the key, which lets the layer below decide. */
+    void forget(Key key, @Nullable Undo undo) {
+        RowMap table = table(key.table());
+        int slot = table.slotOf(key);
+        if (table.rowAt(slot) != NONE) {
+            change(table, slot, key.hashCode(), NONE, undo);
+        }
+    }
+
+    void deleteRange(Effect effect, @Nullable Undo undo) {
+        Range range = new Range(effect, Key.of(effect.value()));
+        table(effect.key().table())
+                .inOrder()
+                .mapToObj(arena::key)
+                .filter(range::holds)
+                .forEach(key -> forget(key, undo));
+        ranges.add(range);
+        if (undo != null) {
+            undo.note(this, NONE, NONE);
+        }
+    }
+
+    private void change(RowMap table, int slot, int hash, int row, @Nullable Undo undo) {
+        int old = table.rowAt(slot);
+        heapBytes += table.set(slot, hash, row);
+        if (undo == null) {
+            release(old);
+        } else {
+            undo.note(this, old, row);
+        }
+    }
+
+    void revert(int before, int after) {
+        if (before == NONE && after == NONE) {
+            ranges.removeLast();
             return;
         }
-        heapBytes -= table.rows.heapBytes();
-        if (table.rows.put(effect, added) && table.sorted != null) {
-            table.sorted.add(effect.key());
-        }
-        heapBytes += table.rows.heapBytes();
+        Key key = arena.key(before == NONE ? after : before);
+        RowMap table = table(key.table());
+        change(table, table.slotOf(key), key.hashCode(), before, null);
     }
 
-    void remove(Key key) {
-        Table table = Objects.requireNonNull(tables[key.table()]);
-        heapBytes -= table.rows.heapBytes();
-        table.rows.remove(key);
-        heapBytes += table.rows.heapBytes();
-        if (table.rows.isEmpty()) {
-            table.sorted = null;
-        } else if (table.sorted != null) {
-            table.sorted.remove(key);
+    void release(int row) {
+        if (row != NONE) {
+            arena.free(row);
         }
     }
 
-    /** Drops the oldest effect that was added, unless a later one has replaced it. */
-    void retire(Effect oldest) {
-        retired++;
-        if (oldest.kind() == Effect.Kind.DELETE_RANGE) {
-            ranges.removeFirst();
-        } else if (Objects.requireNonNull(tables[oldest.key().table()]).rows.hasStamp(oldest.key(), retired)) {
-            remove(oldest.key());
+    private RowMap table(int number) {
+        RowMap table = tables[number];
+        if (table == null) {
+            table = new RowMap(arena);
+            tables[number] = table;
         }
+        return table;
     }
 
     /** What makes the layer below look like this one: ranges first, then rows in order. May run off the loop. */
-    List<Effect> effects() {
-        List<Effect> effects = new ArrayList<>();
-        for (Table table : tables) {
-            if (table != null) {
-                effects.addAll(table.rows.effects());
-            }
-        }
-        effects.sort(Comparator.comparing(Effect::key));
-        effects.addAll(0, ranges.stream().map(Range::effect).toList());
-        return effects;
+    Stream<Effect> effects() {
+        return Stream.concat(
+                ranges.stream().map(Range::effect),
+                Arrays.stream(tables)
+                        .filter(Objects::nonNull)
+                        .flatMapToInt(RowMap::inOrder)
+                        .mapToObj(row -> new Effect(arena.kind(row), arena.key(row), arena.value(row))));
     }
 
     /** Walks one table of this layer and of those below it, as one. */
     Cursor over(Cursor below, int tableNumber, Key to) {
-        Table table = tables[tableNumber];
-        if (table == null || (table.rows.isEmpty() && ranges.isEmpty())) {
-            return below;
-        }
-        if (table.sorted == null) {
-            table.sorted = new TreeSet<>(table.rows.keys());
-        }
-        return new Merged(table.rows, table.sorted, below, to);
+        RowMap table = tables[tableNumber];
+        return table == null || (table.isEmpty() && ranges.isEmpty()) ? below : new Merged(table, below, to);
     }
 
     private @Nullable Range rangeHolding(Key key) {
@@ -151,11 +162,11 @@ final class Layer {
         private @Nullable Key ownKey;
         private @Nullable Key belowKey;
         /** The current row, unless that comes from below. */
-        private @Nullable Effect current;
+        private int current = NONE;
 
-        Merged(RowMap rows, NavigableSet<Key> sorted, Cursor below, Key to) {
+        Merged(RowMap rows, Cursor below, Key to) {
             this.rows = rows;
-            this.sorted = sorted;
+            this.sorted = rows.sortedKeys();
             this.below = below;
             this.to = to;
         }
@@ -178,10 +189,10 @@ final class Layer {
         }
 
         private void step() {
-            if (current == null || Objects.equals(current.key(), belowKey)) {
+            if (current == NONE || Objects.equals(ownKey, belowKey)) {
                 belowKey = below.next();
             }
-            if (current != null) {
+            if (current != NONE) {
                 ownKey = ownKeys.hasNext() ? ownKeys.next() : null;
             }
         }
@@ -192,11 +203,11 @@ final class Layer {
                 if (range != null) {
                     belowKey = below.seek(range.to);
                 } else if (ownKey == null || (belowKey != null && belowKey.isBefore(ownKey))) {
-                    current = null;
+                    current = NONE;
                     return belowKey;
                 } else {
-                    current = Objects.requireNonNull(rows.get(ownKey));
-                    if (current.kind() != Effect.Kind.DELETE) {
+                    current = rows.rowAt(rows.slotOf(ownKey));
+                    if (arena.kind(current) != Kind.DELETE) {
                         return ownKey;
                     }
                     step();
@@ -206,7 +217,7 @@ final class Layer {
 
         @Override
         public ByteString value() {
-            return current == null ? below.value() : current.value();
+            return current == NONE ? below.value() : arena.value(current);
         }
 
         @Override

@@ -3,7 +3,7 @@ package larkspur.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.stream.Stream;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
@@ -42,7 +42,7 @@ final class RocksDatabase implements Database {
     }
 
     @Override
-    public Cursor cursor(Key to) {
+    public Cursor cursor(Key from, Key to) {
         return new RocksCursor(to);
     }
 
@@ -58,12 +58,12 @@ final class RocksDatabase implements Database {
     }
 
     @Override
-    public void write(List<Effect> effects, Position checkpoint) {
+    public void write(Stream<Effect> effects, Position checkpoint) {
         // One batch lands in one memtable, and so in one file.
         try (WriteBatch batch = new WriteBatch();
                 WriteOptions unlogged = new WriteOptions();
                 FlushOptions flush = new FlushOptions()) {
-            for (Effect effect : effects) {
+            for (Effect effect : effects.toList()) {
                 byte[] key = effect.key().bytes();
                 switch (effect.kind()) {
                     case INSERT, PUT -> batch.put(key, effect.value().toByteArray());

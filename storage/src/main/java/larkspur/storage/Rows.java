@@ -1,13 +1,10 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.List;
-import larkspur.storage.Effect.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's committed rows: recent effects in memory, over a database. In memory, {@link Kind#INSERT} marks a row that
- * no lower layer shows, so that deleting it leaves nothing behind.
+ * A replica's committed rows: recent effects in memory, over a database.
  *
  * <p>A checkpoint has two steps. {@link #freeze} sets the recent effects aside, and some time later {@link #write} stores
  * them. New rows that are deleted in between are left out, or every order that was in flight at the freeze would reach the
@@ -22,7 +19,12 @@ public final class Rows {
         WRITING
     }
 
+    /** A follower reads nothing, so it stores effects this many at a time, which costs it far fewer cache misses. */
+    private static final int BATCH_BYTES = 128 << 10;
+
     private final Database database;
+    private final EffectBuffer batch = new EffectBuffer();
+    private @Nullable Draft draft;
     private Layer recent = new Layer();
     private Layer frozen = new Layer();
     private Stage stage = Stage.IDLE;
@@ -56,51 +58,32 @@ public final class Rows {
 
     /** The heap taken by what has been applied since the last freeze. */
     public long recentBytes() {
-        return recent.heapBytes();
+        return draft == null ? recent.heapBytes() + batch.sizeBytes() : draft.committedRecentBytes();
     }
 
-    public void apply(List<Effect> effects, Position entry) {
-        for (Effect effect : effects) {
-            switch (effect.kind()) {
-                case INSERT, PUT -> put(effect);
-                case DELETE -> delete(effect);
-                case DELETE_RANGE -> recent.add(effect);
-            }
+    /** Applies a committed entry that no draft made. */
+    public void apply(ByteString effects, Position entry) {
+        if (!effects.isEmpty()) {
+            batch.addAll(effects);
+        }
+        if (draft != null || batch.sizeBytes() >= BATCH_BYTES) {
+            withCommittedRows(() -> {});
         }
         applied = entry;
     }
 
-    private void put(Effect effect) {
-        Kind old = recent.kind(effect.key());
-        Kind kind = old == Kind.INSERT ? Kind.INSERT : Kind.PUT;
-        recent.add(old == null ? effect : new Effect(kind, effect.key(), effect.value()));
-    }
-
-    private void delete(Effect effect) {
-        Key key = effect.key();
-        Kind old = recent.kind(key);
-        if (old == Kind.INSERT) {
-            recent.remove(key);
-        } else if (stage == Stage.FROZEN && frozen.kind(key) == Kind.INSERT) {
-            frozen.remove(key);
-            if (old != null) {
-                recent.remove(key);
-            }
-        } else {
-            recent.add(effect);
-        }
-    }
-
     public void freeze() {
-        advance(Stage.IDLE, Stage.FROZEN);
-        frozen = recent;
-        frozenAt = applied;
-        recent = new Layer();
+        withCommittedRows(() -> {
+            advance(Stage.IDLE, Stage.FROZEN);
+            frozen = recent;
+            frozenAt = applied;
+            recent = new Layer();
+        });
     }
 
     /** Stores what was frozen, and runs the task once that is durable. */
     public void write(Worker worker, Runnable done) {
-        advance(Stage.FROZEN, Stage.WRITING);
+        withCommittedRows(() -> advance(Stage.FROZEN, Stage.WRITING));
         Layer layer = frozen;
         Position position = frozenAt;
         worker.run(() -> database.write(layer.effects(), position), () -> {
@@ -111,6 +94,20 @@ public final class Rows {
         });
     }
 
+    /** Runs the action while the layers hold every committed effect, and no other. */
+    private void withCommittedRows(Runnable action) {
+        Runnable step = () -> {
+            store(batch.read(), null);
+            batch.clear();
+            action.run();
+        };
+        if (draft == null) {
+            step.run();
+        } else {
+            draft.beneath(step);
+        }
+    }
+
     private void advance(Stage from, Stage to) {
         if (stage != from) {
             throw new IllegalStateException("A checkpoint can't go from " + stage + " to " + to);
@@ -118,16 +115,60 @@ public final class Rows {
         stage = to;
     }
 
+    void attach(Draft next) {
+        if (draft != null) {
+            throw new IllegalStateException("The rows already have a draft");
+        }
+        withCommittedRows(() -> draft = next);
+    }
+
+    void detach(Draft discarded) {
+        if (discarded.equals(draft)) {
+            draft = null;
+        }
+    }
+
+    void reach(Position entry) {
+        applied = entry;
+    }
+
+    /** As {@link #recentBytes}, with a draft's writes. */
+    long draftedBytes() {
+        return recent.heapBytes();
+    }
+
+    void store(EffectReader effects, @Nullable Undo undo) {
+        while (effects.next()) {
+            switch (effects.kind) {
+                case INSERT, PUT -> recent.put(effects, undo);
+                case DELETE -> delete(effects, undo);
+                case DELETE_RANGE -> recent.deleteRange(effects.effect(), undo);
+            }
+        }
+    }
+
+    private void delete(EffectReader effect, @Nullable Undo undo) {
+        if (recent.forgetNew(effect, undo)) {
+            return;
+        }
+        if (stage == Stage.FROZEN && frozen.forgetNew(effect, undo)) {
+            recent.forget(effect.effect().key(), undo);
+        } else {
+            recent.put(effect, undo);
+        }
+    }
+
+    /** Only for a draft. Without one, the layers lack the latest batch. */
     @Nullable
     ByteString get(Key key) {
         Effect effect = recent.find(key);
         if (effect == null) {
             effect = frozen.find(key);
         }
-        return effect == null ? database.get(key) : Layer.valueAfter(effect);
+        return effect == null ? database.get(key) : effect.valueAfter();
     }
 
-    Cursor cursor(int table, Key to) {
-        return recent.over(frozen.over(database.cursor(to), table, to), table, to);
+    Cursor cursor(Key from, Key to) {
+        return recent.over(frozen.over(database.cursor(from, to), from.table(), to), from.table(), to);
     }
 }

@@ -46,5 +46,8 @@ class EffectsTest {
         assertThatThrownBy(() -> Effects.decode(ByteString.fromHex("0109016100")))
                 .isInstanceOf(StorageFailure.class)
                 .hasMessageContaining("unknown kind 9");
+        assertThatThrownBy(() -> Effects.decode(ByteString.fromHex("01020161056162")))
+                .isInstanceOf(StorageFailure.class)
+                .hasMessageContaining("ends in the middle");
     }
 }

@@ -2,6 +2,8 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import larkspur.platform.Loop;
 
 /** Short ways to write keys, effects and workers in tests. */
@@ -34,6 +36,15 @@ final class Fixtures {
 
     static Key key(String text) {
         return Key.of(text(text));
+    }
+
+    static List<String> scan(Draft draft, String from, String to, int limit) {
+        List<String> found = new ArrayList<>();
+        draft.scan(
+                key(from),
+                key(to),
+                (key, value) -> found.add(key.toStringUtf8() + "=" + value.toStringUtf8()) && found.size() < limit);
+        return found;
     }
 
     static Effect effect(Effect.Kind kind, String key, String value) {

@@ -3,6 +3,7 @@ package larkspur.storage;
 import static larkspur.storage.Fixtures.IMMEDIATE;
 import static larkspur.storage.Fixtures.effect;
 import static larkspur.storage.Fixtures.key;
+import static larkspur.storage.Fixtures.scan;
 import static larkspur.storage.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,12 +13,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.NavigableMap;
 import java.util.Random;
-import java.util.TreeMap;
 import larkspur.platform.Disk;
 import larkspur.storage.Effect.Kind;
 import org.junit.jupiter.api.AfterEach;
@@ -62,7 +60,7 @@ class RowsTest {
     }
 
     private void apply(Effect... effects) {
-        rows.apply(List.of(effects), new Position(1, ++index));
+        rows.apply(Effects.encode(List.of(effects)), new Position(1, ++index));
     }
 
     private void checkpoint() {
@@ -70,55 +68,39 @@ class RowsTest {
         rows.write(IMMEDIATE, () -> {});
     }
 
-    private static List<String> scan(Draft draft, String from, String to, int limit) {
-        List<String> found = new ArrayList<>();
-        draft.scan(
-                key(from),
-                key(to),
-                (key, value) -> found.add(key.toStringUtf8() + "=" + value.toStringUtf8()) && found.size() < limit);
-        return found;
+    @Test
+    void anUncommittedWriteNeverReachesACheckpoint() {
+        apply(effect(Kind.INSERT, "a1", "committed"));
+        Draft draft = new Draft(rows);
+        draft.write(effect(Kind.INSERT, "a2", "sealed"));
+        draft.seal();
+        rows.freeze();
+        draft.write(effect(Kind.DELETE, "a1", ""));
+        rows.write(IMMEDIATE, () -> {});
+        assertThat(scan(draft, "a", "b", 5)).containsExactly("a2=sealed");
+        restart();
+        assertThat(scan(new Draft(rows), "a", "b", 5)).containsExactly("a1=committed");
+    }
+
+    /** Otherwise a leader could be too full to commit, with nothing to checkpoint. */
+    @Test
+    void onlyCommittedWritesCountAsRecent() {
+        Draft draft = new Draft(rows);
+        draft.write(effect(Kind.INSERT, "a", "x".repeat(1000)));
+        draft.seal();
+        assertThat(rows.recentBytes()).isZero();
+        draft.commit(new Position(1, ++index));
+        assertThat(rows.recentBytes()).isGreaterThan(1000);
     }
 
     @Test
-    void layersReadLikeOneSortedMap() {
-        Random random = new Random(1);
-        NavigableMap<String, String> model = new TreeMap<>();
+    void anEntryFromElsewhereGoesBeneathTheDraft() {
         Draft draft = new Draft(rows);
-        int uncommitted = 0;
-        for (int step = 0; step < 60_000; step++) {
-            String table = random.nextBoolean() ? "a" : "b";
-            int number = random.nextInt(100, 180);
-            String key = table + number;
-            String to = table + (number + random.nextInt(30));
-            int choice = random.nextInt(1000);
-            if (choice < 300) {
-                boolean absent = model.put(key, "v" + step) == null;
-                draft.write(effect(absent && choice < 250 ? Kind.INSERT : Kind.PUT, key, "v" + step));
-            } else if (choice < 600) {
-                model.remove(key);
-                draft.write(effect(Kind.DELETE, key, ""));
-            } else if (choice < 605) {
-                model.subMap(key, to).clear();
-                draft.write(effect(Kind.DELETE_RANGE, key, to));
-            } else if (choice < 700) {
-                uncommitted += draft.seal() == null ? 0 : 1;
-            } else if (choice < 850 && uncommitted > 0) {
-                uncommitted--;
-                draft.commit(new Position(1, ++index));
-            } else if (choice >= 995 && rows.stage() == Rows.Stage.IDLE) {
-                rows.freeze();
-            } else if (choice >= 995) {
-                rows.write(IMMEDIATE, () -> {});
-            }
-            assertThat(draft.get(key(key))).isEqualTo(model.containsKey(key) ? text(model.get(key)) : null);
-            if (random.nextInt(10) == 0) {
-                assertThat(scan(draft, key, to, 5))
-                        .isEqualTo(model.subMap(key, to).entrySet().stream()
-                                .map(Object::toString)
-                                .limit(5)
-                                .toList());
-            }
-        }
+        draft.write(effect(Kind.PUT, "a1", "draft"));
+        apply(effect(Kind.PUT, "a1", "entry"), effect(Kind.PUT, "a2", "entry"));
+        assertThat(scan(draft, "a", "b", 5)).containsExactly("a1=draft", "a2=entry");
+        draft.discard();
+        assertThat(scan(new Draft(rows), "a", "b", 5)).containsExactly("a1=entry", "a2=entry");
     }
 
     @Test

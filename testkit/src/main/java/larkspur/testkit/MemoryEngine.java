@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.storage.Checksum;
 import larkspur.storage.Corruption;
@@ -100,8 +101,8 @@ public final class MemoryEngine implements Database.Engine {
         }
 
         @Override
-        public Cursor cursor(Key to) {
-            return new MapCursor(rows().headMap(to, false));
+        public Cursor cursor(Key from, Key to) {
+            return new MapCursor(rows().subMap(from, true, to, false));
         }
 
         @Override
@@ -110,7 +111,8 @@ public final class MemoryEngine implements Database.Engine {
         }
 
         @Override
-        public void write(List<Effect> effects, Position position) {
+        public void write(Stream<Effect> stream, Position position) {
+            List<Effect> effects = stream.toList();
             ByteString encoded = Effects.encode(effects);
             byte[] bytes = new byte[HEADER_BYTES + encoded.size()];
             ByteBuffer file = ByteBuffer.wrap(bytes);

@@ -1,0 +1,65 @@
+package larkspur.storage;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import larkspur.platform.StorageFailure;
+import larkspur.storage.Effect.Kind;
+
+/** Steps through encoded effects where they lie, and says where the current one's key and value are. */
+final class EffectReader {
+    final byte[] bytes;
+    private final int end;
+
+    Kind kind = Kind.PUT;
+    int keyAt;
+    int keyEnd;
+    int hash;
+    int valueAt;
+    int valueEnd;
+
+    EffectReader(byte[] bytes, int from, int to) {
+        this.bytes = bytes;
+        this.valueEnd = from;
+        this.end = to;
+    }
+
+    boolean next() {
+        if (valueEnd == end) {
+            return false;
+        }
+        kind = Kind.of(bytes[valueEnd++]);
+        readField();
+        keyAt = valueAt;
+        keyEnd = valueEnd;
+        readField();
+        hash = Key.hash(bytes, keyAt, keyEnd);
+        return true;
+    }
+
+    private void readField() {
+        int length = 0;
+        int at = valueEnd;
+        byte digit = -1;
+        for (int shift = 0; digit < 0 && at < end; shift += 7) {
+            digit = bytes[at++];
+            length |= (digit & 0x7F) << shift;
+        }
+        if (digit < 0 || length < 0 || length > end - at) {
+            throw new StorageFailure("A log entry ends in the middle of an effect");
+        }
+        valueAt = at;
+        valueEnd = at + length;
+    }
+
+    int table() {
+        return Byte.toUnsignedInt(bytes[keyAt]);
+    }
+
+    /** A copy, so that it does not keep its whole entry in the heap. */
+    Effect effect() {
+        return new Effect(
+                kind,
+                new Key(Arrays.copyOfRange(bytes, keyAt, keyEnd)),
+                ByteString.copyFrom(bytes, valueAt, valueEnd - valueAt));
+    }
+}
