@@ -1,20 +1,20 @@
 #!/bin/sh
-# Checks start-gate.pml with Spin and a C compiler: the rule must hold, and must fail without any one of its parts.
-# Arguments go to every run, such as -DTERMS=3.
+# Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
+# Usage: models/check.sh [start-gate | membership] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
-model="$(cd "$(dirname "$0")" && pwd)/start-gate.pml"
+models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
 trap 'rm -rf "$work"' EXIT
 cd "$work"
-cp "$model" .
+cp "$models"/*.pml .
 
 check() {
   expected=$1
   shift
-  spin "$@" -a start-gate.pml >/dev/null
+  spin "$@" -a "$model.pml" >/dev/null
   cc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
   ./pan -E -m1000000 -w27 >out
-  printf '%s: %s states, %s\n' "${*:-the whole rule}" "$(awk '/states, stored/ { print $1 }' out)" \
+  printf '%s %s: %s states, %s\n' "$model" "${*:-as it is}" "$(awk '/states, stored/ { print $1 }' out)" \
     "$(grep -m1 -o 'assertion violated.\{0,60\}' out || echo 'no violation')"
   grep -q "errors: $expected" out
   if grep -q 'depth too small\|MEMLIM bound' out; then
@@ -23,9 +23,32 @@ check() {
   fi
 }
 
-check 1 "$@" -DNO_GATE -DONLY_KEPT
-check 1 "$@" -DNO_FLOOR
-check 1 "$@" -DNO_SPENT_VOTE
-check 1 "$@" -DNO_TICKETS
-check 1 "$@" -DNO_ASKING_AGAIN
-check 0 "$@"
+start_gate() {
+  model=start-gate
+  check 1 "$@" -DNO_GATE -DONLY_KEPT
+  check 1 "$@" -DNO_FLOOR
+  check 1 "$@" -DNO_SPENT_VOTE
+  check 1 "$@" -DNO_TICKETS
+  check 1 "$@" -DNO_ASKING_AGAIN
+  check 0 "$@"
+}
+
+membership() {
+  model=membership
+  check 1 "$@" -DNO_ASKING_LEARNERS -DONLY_KEPT
+  check 1 "$@" -DNO_ASKING_UNCOMMITTED -DONLY_KEPT
+  check 1 "$@" -DNO_WHOLE_LOG -DONLY_KEPT
+  check 1 "$@" -DNO_DELETION_GUARD -DONLY_KEPT
+  check 1 "$@" -DNO_CATCHING_UP -DONLY_KEPT
+  check 1 "$@" -DNO_INFERENCE -DONLY_KEPT -DFOUNDERS=2
+  check 1 "$@" -DNO_VOTERS_ONLY_FLOOR
+  check 1 "$@" -DNO_ANSWER_WITHOUT_REPLICA
+  check 0 "$@" -DFOUNDERS=2
+  check 0 "$@"
+}
+
+case "${1:-}" in
+  start-gate) shift; start_gate "$@" ;;
+  membership) shift; membership "$@" ;;
+  *) start_gate "$@"; membership "$@" ;;
+esac

@@ -1,0 +1,352 @@
+/*
+ * One Raft group whose members change, whose replicas are deleted and added again, and whose disks are wiped or rolled
+ * back, behind the rule in StartGate.java. start-gate.pml has the late messages and the tickets, which are left out here.
+ *
+ * Checked in every state:
+ *   KEPT       no leader lacks, and no commit contradicts, an entry that was committed in an earlier term
+ *   ELECTED    no term has two leaders
+ *   ELECTABLE  if every node restarted now and stayed up, some node could win an election
+ *
+ * What is abstracted: each step is durable at once, and a request and its reply are one step. The directory may want
+ * anything, so a leader makes any change that the rule allows, a replica opens at any time, and a map holds any membership
+ * that was ever committed. Nobody remembers a commit index. A node without a replica is one with an empty log and a closed
+ * gate. One disk is lost at a time, with the map on it: until its node has reached its floor, or has learned that it is out.
+ *
+ * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed.
+ */
+#ifndef N
+#define N 3
+#endif
+#ifndef FOUNDERS
+#define FOUNDERS 3
+#endif
+#ifndef TERMS
+#define TERMS 2
+#endif
+#ifndef CHANGES
+#define CHANGES 3
+#endif
+#ifndef WRITES
+#define WRITES 1
+#endif
+#ifndef LOSSES
+#define LOSSES 1
+#endif
+#ifndef DELETIONS
+#define DELETIONS 1
+#endif
+/* How often a node's map is brought up to date, other than for a deletion or its gate. */
+#ifndef NEWS
+#define NEWS 0
+#endif
+/* How often other things may happen between two answers to one gate. */
+#ifndef PAUSES
+#define PAUSES 0
+#endif
+#define NOBODY N
+
+/* All logs are paths in one tree, so a position names an entry, and also the log that ends with it. 0 is the empty log. */
+#define SPAN (TERMS + CHANGES + WRITES + 1)
+#define POSITIONS ((TERMS + 1) * SPAN)
+#define termOf(p) ((p) / SPAN)
+#define indexOf(p) ((p) % SPAN)
+byte parent[POSITIONS];
+/* The latest membership in a log, and for such an entry its sets of nodes. */
+byte effective[POSITIONS], voters[POSITIONS], members[POSITIONS];
+/* The last index of term u in the log of term t's leader. */
+byte ends[(TERMS + 1) * (TERMS + 1)];
+#define end(t, u) ends[(t) * (TERMS + 1) + (u)]
+#define holds(log, p) (indexOf(p) <= indexOf(log) && indexOf(p) <= end(termOf(log), termOf(p)))
+
+#define only(x) (1 << (x))
+#define has(set, x) (((set) >> (x)) & 1)
+#define count(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4))
+#define isMajority(set, all) (2 * count((set) & (all)) > count(all))
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define votersOf(x) voters[inForce[x]]
+#define membersOf(x) members[inForce[x]]
+
+mtype = { FOLLOWER, CANDIDATE, LEADER };
+mtype role[N];
+byte term[N], logs[N], map[N], votes[N], commitOf[N], matches[N * N];
+bool voted[N];
+/* These follow from the rest. See `reckon`. */
+byte known[N], inForce[N], floors[N];
+#define match(leader, x) matches[(leader) * N + (x)]
+
+/* The gate: the latest committed membership that it has heard of, whose logs make its floor, and what each peer reported. */
+bool open[N], pastFloor[N];
+byte newest[N], witnesses[N], answered[N], highestTerm[N], reports[N * N], reportedMemberships[N * N];
+#define report(x, peer) reports[(x) * N + (peer)]
+#define reportedMembership(x, peer) reportedMemberships[(x) * N + (peer)]
+
+/* History, which no node can read. */
+byte committed, committedBy[TERMS + 1], lostDisk = NOBODY, changes, writes, losses, deletions, news, pauses;
+
+bool isOver;
+byte a, b, p;
+hidden byte i, j, k, set, required, missing, recorded, holders, opened, winners;
+
+#ifdef NO_ASKING_LEARNERS
+#define asked voters
+#else
+#define asked members
+#endif
+
+/*
+ * A leader changes nothing until its log is committed, so the membership before the latest in any log is committed. A
+ * replica goes by the latest in its log, unless it knows of a later one that is committed.
+ */
+inline reckon(x) {
+  known[x] = max(map[x], newest[x]);
+#ifndef NO_INFERENCE
+  known[x] = max(known[x], effective[parent[effective[logs[x]]]]);
+#endif
+  inForce[x] = max(known[x], effective[logs[x]]);
+  floors[x] = (pastFloor[x] -> 0 : known[x]);
+  for (i : 0 .. N - 1) { floors[x] = (has(witnesses[x], i) -> max(floors[x], report(x, i)) : floors[x]) }
+  skip
+}
+
+inline findRequired(x) {
+  reckon(x);
+  required = asked[known[x]];
+#ifndef NO_ASKING_UNCOMMITTED
+  required = required | asked[inForce[x]];
+  for (i : 0 .. N - 1) { required = required | (reportedMembership(x, i) > known[x] -> asked[reportedMembership(x, i)] : 0) }
+#endif
+  required = required & ~only(x);
+  missing = required & ~answered[x]
+}
+
+inline forgetAnswers(x) {
+  newest[x] = 0; witnesses[x] = 0; answered[x] = 0; highestTerm[x] = 0;
+  for (i : 0 .. N - 1) { report(x, i) = 0; reportedMembership(x, i) = 0 }
+  reckon(x)
+}
+
+inline follow(x) { role[x] = FOLLOWER; votes[x] = 0; commitOf[x] = 0; for (i : 0 .. N - 1) { match(x, i) = 0 } }
+
+inline restart(x) { follow(x); open[x] = false; pastFloor[x] = false; voted[x] = false; forgetAnswers(x) }
+
+inline latchFloor(x) {
+  reckon(x);
+  if
+  :: open[x] && !pastFloor[x] && logs[x] >= floors[x] -> pastFloor[x] = true; forgetAnswers(x); lostDisk = (lostDisk == x -> NOBODY : lostDisk)
+  :: else
+  fi
+}
+
+inline ask(x, peer) {
+#ifdef NO_VOTERS_ONLY_FLOOR
+  j = logs[peer];
+#else
+  j = (has(votersOf(peer), peer) -> logs[peer] : 0);
+#endif
+  report(x, peer) = (has(answered[x], peer) && report(x, peer) < j -> report(x, peer) : j);
+  answered[x] = answered[x] | only(peer);
+#ifdef NO_MAP_IN_ANSWER
+  newest[x] = max(newest[x], effective[parent[effective[logs[peer]]]]); j = effective[logs[peer]];
+#else
+  newest[x] = max(newest[x], known[peer]); j = inForce[peer];
+#endif
+  if
+  :: !open[x] -> reportedMembership(x, peer) = j; highestTerm[x] = max(highestTerm[x], term[peer]); match(peer, x) = 0
+  :: else
+  fi
+}
+
+inline openGate(x) {
+  findRequired(x);
+  open[x] = true; witnesses[x] = required; answered[x] = required;
+  term[x] = max(max(term[x], highestTerm[x]), termOf(known[x])); voted[x] = true; highestTerm[x] = 0;
+  for (i : 0 .. N - 1) { reportedMembership(x, i) = 0; report(x, i) = (has(required, i) -> report(x, i) : 0) }
+  latchFloor(x)
+}
+
+inline append(x) {
+  p = term[x] * SPAN + indexOf(logs[x]) + 1;
+  parent[p] = logs[x]; effective[p] = effective[logs[x]]; end(term[x], term[x]) = indexOf(p);
+  logs[x] = p; match(x, x) = p
+}
+
+inline change(x, newVoters, newMembers) {
+  j = newVoters; k = newMembers; changes++;
+  append(x);
+  effective[p] = p; voters[p] = j; members[p] = k; reckon(x); match(x, b) = (has(k, b) -> match(x, b) : 0)
+}
+
+inline lead(x) {
+  assert(end(term[x], term[x]) == 0); /* ELECTED */
+  for (i : 1 .. term[x] - 1) { assert(holds(logs[x], committedBy[i])) } /* KEPT */
+  for (i : 1 .. termOf(logs[x])) { end(term[x], i) = (i == termOf(logs[x]) -> indexOf(logs[x]) : end(termOf(logs[x]), i)) }
+  role[x] = LEADER; votes[x] = 0;
+  append(x)
+}
+
+inline commit(x, entry) {
+  set = 0;
+  for (i : 0 .. N - 1) { set = set | (match(x, i) >= entry -> only(i) : 0) }
+  if
+  :: termOf(entry) == term[x] && entry > commitOf[x] && isMajority(set, votersOf(x)) ->
+       assert(holds(entry, committed) || holds(committed, entry)); /* KEPT */
+       for (i : term[x] + 1 .. TERMS) { assert(end(i, i) == 0 || end(i, term[x]) >= indexOf(entry)) } /* KEPT */
+       commitOf[x] = entry; committedBy[term[x]] = entry; committed = max(committed, entry)
+  :: else
+  fi
+}
+
+inline hearTerm(x, t) { if :: t > term[x] -> term[x] = t; voted[x] = false; follow(x) :: else fi }
+
+/*
+ * Everybody restarts and asks whom it must. A node without a replica opens one only if the latest membership that anybody
+ * knows to be committed names it: that is what the directory is told.
+ */
+inline checkElectable() {
+  recorded = 0; opened = 0; winners = 0; holders = 0;
+  for (a : 0 .. N - 1) {
+    holders = holders | (open[a] || logs[a] > 0 -> only(a) : 0);
+    restart(a); recorded = max(recorded, known[a])
+  }
+  holders = holders | members[recorded];
+  for (a : 0 .. N - 1) {
+    for (k : 1 .. N) {
+      findRequired(a);
+#ifdef NO_ANSWER_WITHOUT_REPLICA
+      newest[a] = recorded; missing = missing & holders;
+#endif
+      for (b : 0 .. N - 1) { if :: has(missing, b) -> ask(a, b) :: else fi }
+    }
+    findRequired(a);
+    witnesses[a] = required; reckon(a); opened = opened | (missing == 0 -> only(a) & holders : 0)
+  }
+  for (a : 0 .. N - 1) {
+    set = 0;
+    for (b : 0 .. N - 1) { set = set | (has(opened, b) && logs[a] >= max(logs[b], floors[b]) -> only(b) : 0) }
+    winners = winners + (has(set & votersOf(a), a) && isMajority(set, votersOf(a)))
+  }
+  assert(winners > 0) /* ELECTABLE */
+}
+
+#ifdef NO_WHOLE_LOG
+#define isSettled(x) (commitOf[x] > 0 && commitOf[x] >= inForce[x])
+#else
+#define isSettled(x) (commitOf[x] == logs[x])
+#endif
+#define mayChange(x) (role[x] == LEADER && changes < CHANGES && isSettled(x) && b != x)
+#define isLearner(leader, x) has(membersOf(leader) & ~votersOf(leader), x)
+#ifdef NO_CATCHING_UP
+#define isCaughtUp(leader, x) true
+#else
+#define isCaughtUp(leader, x) (match(leader, x) > 0 && indexOf(match(leader, x)) >= indexOf(effective[logs[leader]]))
+#endif
+
+/* Hides two leaders in a term, so that the search goes on to a lost entry. */
+#ifdef ONLY_KEPT
+#define isWorthAsking(x) (end(term[x], term[x]) == 0)
+#else
+#define isWorthAsking(x) true
+#endif
+
+inline anyOf(nodes, x) {
+  if
+  :: has(nodes, 0) -> x = 0
+  :: has(nodes, 1) -> x = 1
+  :: has(nodes, 2) -> x = 2
+  :: has(nodes, 3) -> x = 3
+  :: has(nodes, 4) -> x = 4
+  fi
+}
+inline anyNode(x) { anyOf(only(N) - 1, x) }
+inline anyPrefix() { do :: p > 0 -> p = parent[p] :: break od; skip }
+inline anyCommittedMembership() { p = effective[committed]; do :: p > 0 -> p = effective[parent[p]] :: break od; skip }
+/* Leaves in j the latest membership in x's log that includes x. */
+inline latestWith(x) { j = effective[logs[x]]; do :: j > 0 && !has(members[j], x) -> j = effective[parent[j]] :: else -> break od; skip }
+
+active proctype group() {
+  d_step {
+    voters[0] = only(FOUNDERS) - 1; members[0] = voters[0];
+    for (a : 0 .. N - 1) { restart(a); open[a] = a < FOUNDERS; pastFloor[a] = open[a] }
+    term[0] = 1; voted[0] = true; lead(0);
+    for (a : 1 .. FOUNDERS / 2) { term[a] = 1; voted[a] = true }
+    a = 0; p = 0
+  }
+  do
+  :: atomic { !isOver ->
+    anyNode(a);
+    if
+    :: pastFloor[a] && has(votersOf(a), a) && term[a] < TERMS ->
+         select (p : term[a] + 1 .. TERMS); skip;
+         d_step { hearTerm(a, p); voted[a] = true; role[a] = CANDIDATE; votes[a] = only(a) }
+    :: role[a] == CANDIDATE -> anyNode(b);
+         d_step {
+           if
+           :: has(votersOf(a), b) && open[b] && logs[a] >= max(logs[b], floors[b]) && term[a] >= term[b] + voted[b] && isWorthAsking(a) ->
+                hearTerm(b, term[a]); voted[b] = true; votes[a] = votes[a] | only(b);
+                if :: isMajority(votes[a], votersOf(a)) -> lead(a) :: else fi
+           :: else
+           fi
+         }
+    :: role[a] == LEADER && writes < WRITES -> d_step { writes++; append(a) }
+    :: role[a] == LEADER -> anyNode(b);
+         if
+         :: b != a && has(membersOf(a), b) && open[b] && term[a] >= term[b] -> p = logs[a]; anyPrefix();
+              d_step {
+                hearTerm(b, term[a]); follow(b);
+                logs[b] = (holds(logs[b], p) -> logs[b] : p); latchFloor(b);
+                match(a, b) = max(match(a, b), (termOf(p) == term[a] -> p : 0)); commit(a, p)
+              }
+         :: mayChange(a) && !has(membersOf(a), b) -> d_step { change(a, votersOf(a), membersOf(a) | only(b)) }
+         :: mayChange(a) && isLearner(a, b) && isCaughtUp(a, b) ->
+              d_step { change(a, votersOf(a) | only(b), membersOf(a)) }
+         :: mayChange(a) && has(membersOf(a), b) && count(votersOf(a) & ~only(b)) >= 2 ->
+              d_step { change(a, votersOf(a) & ~only(b), membersOf(a) & ~only(b)) }
+         :: true
+         fi
+
+    :: !open[a] -> anyCommittedMembership();
+         d_step { newest[a] = max(newest[a], p); findRequired(a); p = missing }
+         do
+         :: p == 0 -> d_step { openGate(a) }; break
+         :: p != 0 -> anyOf(p, b);
+              d_step { ask(a, b); findRequired(a); p = missing }
+              if :: p != 0 && pauses < PAUSES -> pauses++; break :: true fi
+         od
+    :: witnesses[a] != 0 -> anyOf(witnesses[a], b); d_step { ask(a, b); latchFloor(a) }
+
+    :: news < NEWS -> anyCommittedMembership(); d_step { if :: p > map[a] -> news++; map[a] = p; latchFloor(a) :: else fi }
+
+    :: deletions < DELETIONS && (open[a] || logs[a] > 0) -> anyCommittedMembership();
+         d_step {
+           latestWith(a);
+#ifdef NO_DELETION_GUARD
+           j = 0;
+#endif
+           if
+           :: p >= map[a] && !has(members[p], a) && (p > j || !has(members[j], a)) ->
+                deletions++; map[a] = p; logs[a] = 0; term[a] = 0; restart(a);
+                lostDisk = (lostDisk == a && p == effective[committed] -> NOBODY : lostDisk)
+           :: else
+           fi
+         }
+
+    /* Any log that a node ever had is a prefix of some leader's. */
+    :: losses < LOSSES && (lostDisk == NOBODY || lostDisk == a) ->
+         select (b : 1 .. TERMS);
+         p = (end(b, b) > 0 -> b * SPAN + end(b, b) : 0); anyPrefix();
+         d_step {
+           if
+           :: termOf(p) <= term[a] && (holds(logs[a], p) || has(members[effective[p]], a) && !holds(committed, p)) ->
+                losses++; lostDisk = a; logs[a] = p; term[a] = termOf(p); map[a] = 0; restart(a)
+           :: else
+           fi
+         }
+#ifndef ONLY_KEPT
+    :: a == 0 -> d_step { checkElectable(); isOver = true }
+#endif
+    :: true
+    fi;
+    a = 0; b = 0; p = 0
+  }
+  od
+}
