@@ -13,6 +13,7 @@
     <module>testkit</module>
     <module>storage</module>
     <module>replication</module>
+    <module>directory</module>
     <module>rules</module>
     <module>saga</module>
     <module>events</module>
@@ -211,6 +212,8 @@
               <importPaths>
                 <importPath>${maven.multiModuleProjectDirectory}/events/src/main/protobuf</importPath>
                 <importPath>${maven.multiModuleProjectDirectory}/rules/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/directory/src/main/protobuf</importPath>
+                <importPath>${maven.multiModuleProjectDirectory}/replication/src/main/protobuf</importPath>
               </importPaths>
             </configuration>
             <executions>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
+      <artifactId>directory</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
       <artifactId>saga</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -48,6 +53,10 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
 </project>

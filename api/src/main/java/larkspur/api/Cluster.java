@@ -13,9 +13,6 @@ public interface Cluster {
     /** This node's number. */
     int self();
 
-    /** The URL of each node's API, by number. */
-    List<String> nodeUrls();
-
     int shards();
 
     /** The nodes that hold a shard's intake, with the one believed to lead first. */
@@ -31,19 +28,10 @@ public interface Cluster {
     /** Asks a node about itself; empty if it doesn't answer within a second. */
     void report(int node, Consumer<Optional<NodeReport>> callback);
 
-    default Topology topology() {
-        return new Topology(
-                0,
-                ClusterEndpoints.upTo(nodeUrls().size()).stream()
-                        .map(id -> new Topology.Node(id, nodeUrls().get(id), "", Topology.State.ACTIVE))
-                        .toList(),
-                List.of());
-    }
+    Topology topology();
 
     /** Has the directory act on a node, which must be in the topology. */
-    default void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
-        callback.accept(new Topology.Refused("The directory is not built yet."));
-    }
+    void act(int node, Topology.Action action, Consumer<Topology.Result> callback);
 
     /** How a request ended. */
     sealed interface Outcome {}

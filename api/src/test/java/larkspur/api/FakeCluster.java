@@ -76,11 +76,6 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
-    public List<String> nodeUrls() {
-        return List.of("http://a.test", "http://b.test", "http://c.test");
-    }
-
-    @Override
     public int shards() {
         return shardCount;
     }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import larkspur.node.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -47,7 +48,7 @@ final class UpCommand implements Callable<Integer> {
             description = "The first of 200 ports on loopback. Default: " + DEFAULT_PORT + ".")
     private @Nullable Integer port;
 
-    @Option(names = "--shards", paramLabel = "N", description = "Default: one for each node.")
+    @Option(names = "--shards", paramLabel = "N", description = "Default: " + ClusterSettings.DEFAULT_SHARDS + ".")
     private @Nullable Integer shards;
 
     @Option(names = "--backlog-limit", paramLabel = "N", description = "Unsettled orders. Default: 5000000.")
@@ -96,7 +97,7 @@ final class UpCommand implements Callable<Integer> {
         return new ClusterPlan(
                 count,
                 requireNonNullElse(port, DEFAULT_PORT),
-                requireNonNullElse(shards, count),
+                requireNonNullElse(shards, ClusterSettings.DEFAULT_SHARDS),
                 nodeOptions(Map.of()));
     }
 

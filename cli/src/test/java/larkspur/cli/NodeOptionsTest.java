@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,12 +41,12 @@ class NodeOptionsTest {
         NodeSettings settings = settings(FILE, Map.of());
 
         assertThat(settings.listen()).isEqualTo("127.0.0.1");
-        assertThat(settings.peers().get(1)).isEqualTo(InetSocketAddress.createUnresolved("b", 8180));
-        assertThat(settings.shards()).isEqualTo(3);
-        assertThat(settings.backlogLimit()).isEqualTo(5_000_000);
-        assertThat(settings.retryBudget()).isEqualTo(Duration.ofMinutes(15));
-        assertThat(settings.keyWindow()).isEqualTo(Duration.ofHours(24));
-        assertThat(settings.callTimeout()).isEqualTo(Duration.ofSeconds(10));
+        assertThat(settings.cluster().peers().get(1)).isEqualTo("b:8180");
+        assertThat(settings.cluster().shards()).isEqualTo(24);
+        assertThat(settings.cluster().backlogLimit()).isEqualTo(5_000_000);
+        assertThat(settings.cluster().retryBudget()).isEqualTo(Duration.ofMinutes(15));
+        assertThat(settings.cluster().keyWindow()).isEqualTo(Duration.ofHours(24));
+        assertThat(settings.cluster().callTimeout()).isEqualTo(Duration.ofSeconds(10));
         assertThat(settings.poisonCustomer()).isEmpty();
     }
 
@@ -58,9 +57,9 @@ class NodeOptionsTest {
                 Map.of("LARKSPUR_SHARDS", "5", "LARKSPUR_BACKLOG_LIMIT", "500"),
                 "--shards=6");
 
-        assertThat(settings.shards()).isEqualTo(6);
-        assertThat(settings.backlogLimit()).isEqualTo(500);
-        assertThat(settings.retryBudget()).isEqualTo(Duration.ofSeconds(4));
+        assertThat(settings.cluster().shards()).isEqualTo(6);
+        assertThat(settings.cluster().backlogLimit()).isEqualTo(500);
+        assertThat(settings.cluster().retryBudget()).isEqualTo(Duration.ofSeconds(4));
     }
 
     @Test
@@ -74,13 +73,14 @@ class NodeOptionsTest {
     void secretsAreKeptAsTypedAndNeverShown() throws IOException {
         NodeSettings settings = settings(FILE, Map.of());
 
-        assertThat(settings.storefrontKey()).isEqualTo("shop-${user.home}$$");
+        assertThat(settings.cluster().storefrontKey()).isEqualTo("shop-${user.home}$$");
         assertThat(settings.toString()).doesNotContain("shop-", "secret");
     }
 
     @Test
     void servicesCanBeConfined() throws IOException {
         assertThat(settings(FILE + "service-nodes=payment=0+1, stock=2\n", Map.of())
+                        .cluster()
                         .serviceNodes())
                 .isEqualTo(Map.of("payment", List.of(0, 1), "stock", List.of(2)));
     }
@@ -112,7 +112,7 @@ class NodeOptionsTest {
             retry-budget=soon                  | 'soon' is not a duration
             retry-budget=0s                    | --retry-budget must be more than zero
             shards=0                           | --shards must be 1 to 65536
-            backlog-limit=2                    | --backlog-limit must be at least 3
+            backlog-limit=2                    | --backlog-limit must be at least 24
             backlog-limit=5,5                  | '5,5' is not a whole number
             peers=a:1,b:1                      | --peers names 2 nodes but --nodes names 3
             peers=a:8080,b:1,c:1               | a:8080 twice

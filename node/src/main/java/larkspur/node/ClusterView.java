@@ -1,13 +1,15 @@
 package larkspur.node;
 
-import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
+import larkspur.api.Topology;
 import larkspur.api.v1.NodeReport;
+import larkspur.directory.Directory;
+import larkspur.directory.v1.Command;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -18,17 +20,14 @@ import larkspur.saga.Saga;
 
 /** Connects the API to the runtime. */
 record ClusterView(
-        NodeSettings settings, Placement placement, Saga saga, Requests<Request, Reply> intake, Reports reports)
+        int self,
+        Directory directory,
+        Topologies topologies,
+        Placement placement,
+        Saga saga,
+        Requests<Request, Reply> intake,
+        Reports reports)
         implements Cluster {
-    @Override
-    public int self() {
-        return settings.id();
-    }
-
-    @Override
-    public List<String> nodeUrls() {
-        return settings.nodes().stream().map(URI::toString).toList();
-    }
 
     @Override
     public int shards() {
@@ -60,5 +59,37 @@ record ClusterView(
     @Override
     public void report(int node, Consumer<Optional<NodeReport>> callback) {
         reports.ask(node, callback);
+    }
+
+    @Override
+    public Topology topology() {
+        return topologies.current();
+    }
+
+    @Override
+    public void act(int node, Topology.Action action, Consumer<Topology.Result> callback) {
+        switch (action) {
+            case DRAIN -> submit(Command.newBuilder().setDrain(node), callback);
+            case RESUME -> submit(Command.newBuilder().setResume(node), callback);
+            case DECLARE_GONE ->
+                reports.ask(node, report -> {
+                    if (report.isPresent()) {
+                        callback.accept(new Topology.Refused("Node " + node + " still answers. Drain it instead."));
+                    } else {
+                        submit(Command.newBuilder().setDeclareGone(node), callback);
+                    }
+                });
+        }
+    }
+
+    private void submit(Command.Builder command, Consumer<Topology.Result> callback) {
+        directory.submit(
+                command,
+                outcome -> callback.accept(
+                        switch (outcome) {
+                            case Directory.Done _ -> new Topology.Done();
+                            case Directory.Refused(String reason) -> new Topology.Refused(reason);
+                            case Directory.NoAnswer _ -> new Topology.NoAnswer();
+                        }));
     }
 }

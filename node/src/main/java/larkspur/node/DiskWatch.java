@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import larkspur.platform.Network.Topic;
 import larkspur.saga.Surroundings;
@@ -19,22 +20,16 @@ final class DiskWatch {
     private static final Duration REMEMBERED = Duration.ofSeconds(2);
 
     private final Surroundings world;
-    private final List<List<Integer>> nodesByShard;
-    private final List<Integer> neighbours;
+    private final int shards;
+    private final IntFunction<List<Integer>> nodesOfShard;
     private final BooleanSupplier shortOfDisk;
     private final Map<Integer, Long> shortAtNanos = new HashMap<>();
 
-    DiskWatch(Surroundings world, RingPlacement placement, BooleanSupplier shortOfDisk) {
+    DiskWatch(Surroundings world, int shards, IntFunction<List<Integer>> nodesOfShard, BooleanSupplier shortOfDisk) {
         this.world = world;
         this.shortOfDisk = shortOfDisk;
-        this.nodesByShard = IntStream.range(0, placement.shards())
-                .mapToObj(placement::nodesOfShard)
-                .toList();
-        this.neighbours = nodesByShard.stream()
-                .filter(nodes -> nodes.contains(world.node()))
-                .flatMap(List::stream)
-                .distinct()
-                .toList();
+        this.shards = shards;
+        this.nodesOfShard = nodesOfShard;
         world.network()
                 .listen(
                         Topic.SHORT_OF_DISK,
@@ -43,14 +38,19 @@ final class DiskWatch {
     }
 
     boolean isShort(int shard) {
-        return !shortAtNanos.isEmpty() && nodesByShard.get(shard).stream().anyMatch(shortAtNanos::containsKey);
+        return !shortAtNanos.isEmpty() && nodesOfShard.apply(shard).stream().anyMatch(shortAtNanos::containsKey);
     }
 
     private void look() {
         long now = world.loop().nanoTime();
         shortAtNanos.values().removeIf(at -> now - at > REMEMBERED.toNanos());
         if (shortOfDisk.getAsBoolean()) {
-            neighbours.forEach(node -> world.network().send(node, Topic.SHORT_OF_DISK, Empty.getDefaultInstance()));
+            IntStream.range(0, shards)
+                    .mapToObj(nodesOfShard)
+                    .filter(nodes -> nodes.contains(world.node()))
+                    .flatMap(List::stream)
+                    .distinct()
+                    .forEach(node -> world.network().send(node, Topic.SHORT_OF_DISK, Empty.getDefaultInstance()));
         }
         world.loop().schedule(PERIOD, this::look);
     }

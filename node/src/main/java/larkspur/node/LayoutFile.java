@@ -21,8 +21,8 @@ final class LayoutFile {
     static void check(Path dataDir, String layout, String clusterSecret) throws IOException {
         String stored = remembered(dataDir, "layout", layout);
         if (!stored.equals(layout)) {
-            throw new IOException("%s belongs to '%s', but --id, --nodes, --shards and --service-nodes describe '%s'"
-                    .formatted(dataDir, stored, layout));
+            throw new IOException(
+                    "%s belongs to '%s', but the options describe '%s'".formatted(dataDir, stored, layout));
         }
         // Enough to tell clusters apart, and too little to find the secret by.
         CRC32 mark = new CRC32();
@@ -36,13 +36,16 @@ final class LayoutFile {
         }
     }
 
+    /** A crash leaves the old contents or the new. */
+    static void replace(Path file, byte[] bytes) throws IOException {
+        Files.move(Files.write(Path.of(file + ".new"), bytes, CREATE, TRUNCATE_EXISTING, SYNC), file, ATOMIC_MOVE);
+    }
+
     /** What the file says, which is the given text if there was no such file. */
     private static String remembered(Path dataDir, String name, String text) throws IOException {
         Path file = Files.createDirectories(dataDir).resolve(name);
         if (!Files.exists(file)) {
-            Path draft =
-                    Files.writeString(dataDir.resolve(name + ".new"), text + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
-            Files.move(draft, file, ATOMIC_MOVE);
+            replace(file, (text + "\n").getBytes(UTF_8));
         }
         return Files.readString(file).strip();
     }

@@ -3,10 +3,12 @@ package larkspur.node;
 import java.util.List;
 import java.util.Map;
 import larkspur.api.Cluster;
+import larkspur.directory.Directory;
+import larkspur.directory.Resident;
 import larkspur.intake.Intake;
 import larkspur.payment.Payment;
+import larkspur.platform.Disk;
 import larkspur.providers.HttpProvider;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Caller;
 import larkspur.saga.Participant;
@@ -21,28 +23,37 @@ import larkspur.stock.Stock;
 import larkspur.transport.HttpClient;
 
 /** Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does. */
-public final class Node {
-    private Node() {}
+public record Node(Cluster cluster, Directory directory) {
 
-    /**
-     * Opens the node's stores and sets to work. Call it on the loop.
-     *
-     * @return the cluster, for the API to serve
-     */
-    public static Cluster start(
-            NodeSettings settings,
+    /** Opens the node's stores and sets to work. Call it on the loop. */
+    public static Node start(
+            NodeSettings own,
             Surroundings world,
             Stores stores,
+            Disk disk,
             List<HttpClient> paymentRegions,
             List<HttpClient> warehouseRegions,
             Strain strain) {
+        ClusterSettings settings = own.cluster();
         Provider paymentProvider = new HttpProvider(paymentRegions, settings.callTimeout());
         Provider warehouse = new HttpProvider(warehouseRegions, settings.callTimeout());
         Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
         Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random());
 
-        RingPlacement placement = placement(settings);
-        DiskWatch disks = new DiskWatch(world, placement, strain.shortOfDisk());
+        Directory directory = new Directory(
+                settings.founding(),
+                new Resident(
+                        own.id(),
+                        own.profile(),
+                        world.loop(),
+                        world.network(),
+                        world.random(),
+                        disk,
+                        strain.shortOfDisk(),
+                        settings.repairAfter()),
+                stores);
+        MapPlacement placement = new MapPlacement(settings, directory.atlas());
+        DiskWatch disks = new DiskWatch(world, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
         Intake intake = new Intake(
                 settings.backlogLimit(),
                 settings.shards(),
@@ -50,8 +61,8 @@ public final class Node {
                 settings.retryBudget(),
                 disks::isShort);
         Caller payment = new StepService(new Payment());
-        if (settings.poisonCustomer().isPresent()) {
-            payment = new PoisonDrill(payment, settings.poisonCustomer().get());
+        if (own.poisonCustomer().isPresent()) {
+            payment = new PoisonDrill(payment, own.poisonCustomer().get());
         }
         List<Participant> participants = List.of(
                 Participant.of(intake),
@@ -61,20 +72,15 @@ public final class Node {
 
         Saga saga = new Saga(world, stores, placement, participants);
         Reports reports = new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate));
-        Cluster cluster =
-                new ClusterView(settings, placement, saga, saga.requestsTo(intake, strain.overloaded()), reports);
-        for (int shard = 0; shard < placement.shards(); shard++) {
-            for (StoreId group : placement.groupsOf(shard)) {
-                List<Integer> nodes = placement.nodesOf(group);
-                if (nodes.contains(world.node())) {
-                    stores.open(group, nodes, store -> saga.lead(group, store));
-                }
-            }
-        }
-        return cluster;
-    }
-
-    static RingPlacement placement(NodeSettings settings) {
-        return new RingPlacement(settings.nodes().size(), settings.shards(), settings.serviceNodes());
+        Cluster cluster = new ClusterView(
+                own.id(),
+                directory,
+                new Topologies(directory.atlas()),
+                placement,
+                saga,
+                saga.requestsTo(intake, strain.overloaded()),
+                reports);
+        directory.start(saga::lead);
+        return new Node(cluster, directory);
     }
 }

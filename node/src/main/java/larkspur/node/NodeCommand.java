@@ -1,15 +1,19 @@
 package larkspur.node;
 
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Profile;
+import larkspur.node.v1.Welcome;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -28,20 +32,57 @@ public final class NodeCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Option(names = "--id", required = true, paramLabel = "N", description = "This node's place in --nodes, from 0.")
-    int id;
+    @Option(names = "--id", paramLabel = "N", description = "A founder's place in --nodes, from 0.")
+    @Nullable
+    Integer id;
 
     @Option(names = "--data-dir", required = true, paramLabel = "DIR", description = "Created if it is missing.")
     Path dataDir;
 
     @Option(
             names = "--nodes",
-            required = true,
             split = LIST,
             splitSynopsisLabel = ",",
             paramLabel = "URL",
-            description = "Every node's API, in the same order on all nodes. This node binds the port of its own.")
+            description =
+                    "The API of every founder, in the same order on each, for the life of the data. A founder binds the port of its own.")
+    @Nullable
     List<URI> nodes;
+
+    @Option(
+            names = "--join",
+            split = LIST,
+            splitSynopsisLabel = ",",
+            paramLabel = "URL",
+            description =
+                    "Join the cluster of these nodes, and take its settings. Then only --url, --data-dir and --cluster-secret are needed.")
+    List<URI> join = List.of();
+
+    @Option(names = "--url", paramLabel = "URL", description = "With --join: this node's API, as others reach it.")
+    @Nullable
+    URI url;
+
+    @Option(
+            names = "--peer",
+            paramLabel = "HOST:PORT",
+            description = "With --join: where other nodes reach this one (default: 100 ports above --url).")
+    @Nullable
+    String peer;
+
+    @Option(
+            names = "--services",
+            split = LIST,
+            splitSynopsisLabel = ",",
+            paramLabel = "SERVICE",
+            description = "With --join: which of the services in the cluster's --service-nodes this node holds too.")
+    List<String> services = List.of();
+
+    @Option(
+            names = "--zone",
+            defaultValue = "",
+            paramLabel = "NAME",
+            description = "A shard's replicas go to different zones.")
+    String zone;
 
     @Option(
             names = "--listen",
@@ -55,16 +96,18 @@ public final class NodeCommand implements Callable<Integer> {
             split = LIST,
             splitSynopsisLabel = ",",
             paramLabel = "HOST:PORT",
-            description = "Where the nodes reach each other (default: each node's host, 100 ports above its API).")
+            description =
+                    "Where the founders are reached by other nodes (default: each one's host, 100 ports above its API).")
     @Nullable
     List<String> peers;
 
     @Option(
             names = "--shards",
+            defaultValue = "" + ClusterSettings.DEFAULT_SHARDS,
             paramLabel = "N",
-            description = "The same on all nodes, for the life of the data (default: one for each node).")
-    @Nullable
-    Integer shards;
+            description =
+                    "For the life of the data, and at least the most nodes that it will have (default: ${DEFAULT-VALUE}).")
+    int shards;
 
     @Option(
             names = "--service-nodes",
@@ -76,26 +119,28 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--payment-url",
-            required = true,
             split = LIST,
             splitSynopsisLabel = ",",
             paramLabel = "URL",
             description = "The payment provider, or its regions in order.")
+    @Nullable
     List<URI> paymentUrls;
 
     @Option(
             names = "--warehouse-url",
-            required = true,
             split = LIST,
             splitSynopsisLabel = ",",
             paramLabel = "URL",
             description = "The warehouse, or its regions in order.")
+    @Nullable
     List<URI> warehouseUrls;
 
-    @Option(names = "--storefront-key", required = true, paramLabel = "KEY", description = "Places and reads orders.")
+    @Option(names = "--storefront-key", paramLabel = "KEY", description = "Places and reads orders.")
+    @Nullable
     String storefrontKey;
 
-    @Option(names = "--operator-key", required = true, paramLabel = "KEY", description = "Reads, replays and cancels.")
+    @Option(names = "--operator-key", paramLabel = "KEY", description = "Reads, replays and cancels.")
+    @Nullable
     String operatorKey;
 
     @Option(
@@ -136,6 +181,14 @@ public final class NodeCommand implements Callable<Integer> {
     Duration callTimeout;
 
     @Option(
+            names = "--repair-after",
+            defaultValue = "60s",
+            paramLabel = "TIME",
+            description =
+                    "How long a node may be silent before its replicas are rebuilt on others (default: ${DEFAULT-VALUE}).")
+    Duration repairAfter;
+
+    @Option(
             names = "--drill-poison-customer",
             paramLabel = "CUSTOMER",
             description = "For drills: payment's handler throws on this customer's orders, until the node is started"
@@ -145,33 +198,93 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        NodeProcess.run(settings());
+        if (join.isEmpty()) {
+            NodeSettings settings = settings();
+            NodeProcess.claimDataDir(settings);
+            NodeProcess.run(settings, News.getDefaultInstance());
+        } else {
+            Applicant applicant = checked(this::applicant);
+            Welcome welcome = applicant.enter();
+            NodeSettings settings =
+                    checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
+            NodeProcess.claimDataDir(settings);
+            applicant.remember(welcome);
+            NodeProcess.run(settings, welcome.getMap());
+        }
         return 0;
     }
 
-    /** The parsed options as settings, or a usage error that names the option at fault. */
+    /** A founder's options as settings, or a usage error that names the option at fault. */
     public NodeSettings settings() {
-        try {
-            return new NodeSettings(
-                    id,
-                    dataDir,
-                    listen,
-                    nodes,
+        return checked(() -> {
+            List<URI> urls = needed("--nodes", nodes);
+            ClusterSettings cluster = new ClusterSettings(
+                    urls,
                     peers == null
-                            ? NodeSettings.defaultPeers(nodes)
-                            : peers.stream().map(NodeCommand::peer).toList(),
-                    shards == null ? nodes.size() : shards,
+                            ? urls.stream()
+                                    .map(node -> NodeSettings.defaultPeer("--nodes", node))
+                                    .toList()
+                            : peers,
+                    shards,
                     placements(),
-                    paymentUrls,
-                    warehouseUrls,
-                    storefrontKey,
-                    operatorKey,
-                    clusterSecret,
+                    needed("--payment-url", paymentUrls),
+                    needed("--warehouse-url", warehouseUrls),
+                    needed("--storefront-key", storefrontKey),
+                    needed("--operator-key", operatorKey),
                     backlogLimit,
                     retryBudget,
                     keyWindow,
                     callTimeout,
-                    Optional.ofNullable(poisonCustomer).filter(customer -> !customer.isEmpty()));
+                    repairAfter);
+            int number = needed("--id", id);
+            return settings(number, NodeSettings.founder(cluster, number, zone()), cluster);
+        });
+    }
+
+    private NodeSettings settings(int number, Profile profile, ClusterSettings cluster) {
+        return new NodeSettings(
+                number,
+                profile,
+                dataDir,
+                listen,
+                clusterSecret,
+                Optional.ofNullable(poisonCustomer).filter(customer -> !customer.isEmpty()),
+                cluster);
+    }
+
+    private Applicant applicant() {
+        if (url == null) {
+            throw new IllegalArgumentException("--join needs --url, by which the others will reach this node");
+        }
+        join.forEach(member -> Checks.requireNodeUrl("--join", member));
+        Checks.requireNodeUrl("--url", url);
+        String address = peer == null ? NodeSettings.defaultPeer("--url", url) : peer;
+        Checks.address("--peer", address);
+        Profile profile = Profile.newBuilder()
+                .setUrl(NodeSettings.nameOf(url))
+                .setPeer(address)
+                .setZone(zone())
+                .addAllServices(services)
+                .build();
+        return new Applicant(join, profile, dataDir, clusterSecret);
+    }
+
+    private String zone() {
+        Checks.require(zone.strip().matches("[\\w.-]{0,64}"), "--zone must be up to 64 letters, digits or ._-");
+        return zone.strip().toLowerCase(Locale.ROOT);
+    }
+
+    private static <T> T needed(String option, @Nullable T value) {
+        if (value == null) {
+            throw new IllegalArgumentException(
+                    "Missing required option: '" + option + "' (or --join, to enter a running cluster)");
+        }
+        return value;
+    }
+
+    private <T> T checked(Supplier<T> settings) {
+        try {
+            return settings.get();
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }
@@ -190,13 +303,5 @@ public final class NodeCommand implements Callable<Integer> {
             }
         }
         return placements;
-    }
-
-    private static InetSocketAddress peer(String text) {
-        URI address = URI.create("//" + text);
-        if (address.getHost() == null || address.getPort() < 1) {
-            throw new IllegalArgumentException("--peers: '" + text + "' is not like 10.0.0.1:8180");
-        }
-        return InetSocketAddress.createUnresolved(address.getHost(), address.getPort());
     }
 }

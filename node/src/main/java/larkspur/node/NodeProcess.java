@@ -14,8 +14,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
-import larkspur.api.Cluster;
 import larkspur.api.HttpApi;
+import larkspur.directory.MapFile;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Seat;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
@@ -42,47 +44,79 @@ final class NodeProcess {
 
     private NodeProcess() {}
 
-    /** Returns only by throwing. On SIGTERM it hands its leaderships on; it has nothing to save. */
-    static void run(NodeSettings settings) throws IOException, InterruptedException {
-        String layout = Node.placement(settings).fingerprint();
-        LayoutFile.check(settings.dataDir(), "node " + settings.id() + " in " + layout, settings.clusterSecret());
+    static void claimDataDir(NodeSettings settings) throws IOException {
+        LayoutFile.check(
+                settings.dataDir(),
+                "node " + settings.id() + " in " + settings.cluster().founding().fingerprint(),
+                settings.clusterSecret());
+    }
+
+    /**
+     * Returns only by throwing. On SIGTERM it hands its leaderships on; it has nothing to save.
+     *
+     * @param map one that another node has given it, which it uses unless its own is later
+     */
+    static void run(NodeSettings settings, News map) throws InterruptedException {
         NettyLoop loop = new NettyLoop("loop");
-        InetSocketAddress peerAddress = new InetSocketAddress(
-                settings.listen(), settings.peers().get(settings.id()).getPort());
-        PeerNetwork network =
-                new PeerNetwork(loop, settings.id(), peerAddress, settings.peers(), layout, settings.clusterSecret());
-        Stores stores = loop.call(() -> start(settings, loop, network));
+        PeerNetwork network = new PeerNetwork(
+                loop,
+                settings.id(),
+                new InetSocketAddress(
+                        settings.listen(), peer(settings.profile().getPeer()).getPort()),
+                settings.cluster().peers().stream().map(NodeProcess::peer).toList(),
+                settings.cluster().founding().fingerprint(),
+                settings.clusterSecret());
+        Stores stores = loop.call(() -> start(settings, map, loop, network));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, stores), "stop"));
         LOG.info("Started {}", settings);
         Thread.currentThread().join();
     }
 
-    private static Stores start(NodeSettings settings, NettyLoop loop, PeerNetwork network) {
+    private static Stores start(NodeSettings settings, News map, NettyLoop loop, PeerNetwork network) {
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-        Stores stores =
-                new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random).stores();
-        Cluster cluster = Node.start(
+        DiskStores folder = new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random);
+        Stores stores = folder.stores();
+        MapFile.save(folder.disk(), map);
+        Node node = Node.start(
                 settings,
                 new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores,
-                clients(loop, settings.paymentUrls()),
-                clients(loop, settings.warehouseUrls()),
+                folder.disk(),
+                clients(loop, settings.cluster().paymentUrls()),
+                clients(loop, settings.cluster().warehouseUrls()),
                 new Strain(
                         () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
                         () -> isShortOfDisk(settings.dataDir().toFile())));
+        List<Seat> seats = node.directory().atlas().seats();
+        network.locateOthers(
+                id -> id < seats.size() ? peer(seats.get(id).getProfile().getPeer()) : null);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-        new NodeMetrics(loop, cluster, registry).start(settings.dataDir());
+        new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         HttpServer.start(
                 loop,
                 new InetSocketAddress(
-                        settings.listen(), settings.nodes().get(settings.id()).getPort()),
+                        settings.listen(),
+                        URI.create(settings.profile().getUrl()).getPort()),
                 HttpApi.MAX_BODY_BYTES,
-                new HttpApi(loop, cluster, settings.storefrontKey(), settings.operatorKey(), random, registry));
+                new Reception(
+                        settings,
+                        node.directory(),
+                        new HttpApi(
+                                loop,
+                                node.cluster(),
+                                settings.cluster().storefrontKey(),
+                                settings.cluster().operatorKey(),
+                                random,
+                                registry)));
         return stores;
     }
 
     private static List<HttpClient> clients(NettyLoop loop, List<URI> urls) {
         return urls.stream().<HttpClient>map(url -> new Http2Client(loop, url)).toList();
+    }
+
+    private static InetSocketAddress peer(String address) {
+        return Checks.address("--peer", address);
     }
 
     private static boolean isShortOfDisk(File folder) {

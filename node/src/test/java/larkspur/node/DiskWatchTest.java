@@ -8,9 +8,9 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.saga.Surroundings;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
@@ -26,7 +26,7 @@ class DiskWatchTest {
 
     @Test
     void aShardIsShortWhileAnyOfItsRunningNodesIs() {
-        start(Map.of());
+        start(List.of());
         shortOfDisk.add(3);
         assertThat(shardsThatTheirLeadersFindShort()).containsExactly(1, 2, 3);
         shortOfDisk.clear();
@@ -39,12 +39,12 @@ class DiskWatchTest {
 
     @Test
     void aNodeThatHoldsOnlyAnotherServiceCountsToo() {
-        start(Map.of("stock", List.of(5)));
+        start(List.of(5));
         shortOfDisk.add(5);
         assertThat(shardsThatTheirLeadersFindShort()).hasSize(NODES);
     }
 
-    private void start(Map<String, List<Integer>> serviceNodes) {
+    private void start(List<Integer> inEveryShard) {
         for (int node = 0; node < NODES; node++) {
             SimulatedProcess process = simulation.start(node);
             Surroundings world = new Surroundings(
@@ -56,7 +56,12 @@ class DiskWatchTest {
                     simulation.newRandom());
             processes.add(process);
             watches.add(new DiskWatch(
-                    world, new RingPlacement(NODES, NODES, serviceNodes), () -> shortOfDisk.contains(process.node())));
+                    world,
+                    NODES,
+                    shard -> Stream.concat(
+                                    Stream.of(shard, (shard + 1) % NODES, (shard + 2) % NODES), inEveryShard.stream())
+                            .toList(),
+                    () -> shortOfDisk.contains(process.node())));
         }
     }
 

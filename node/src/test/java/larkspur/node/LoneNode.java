@@ -13,8 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import larkspur.api.Cluster;
+import larkspur.directory.Directory;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.replication.Assignment;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
@@ -22,6 +24,7 @@ import larkspur.rules.Bytes;
 import larkspur.saga.Surroundings;
 import larkspur.saga.TableByte;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.transport.HttpClient;
@@ -48,12 +51,14 @@ final class LoneNode {
                     HttpClient client = (request, _, callback) -> Optional.ofNullable(providers.apply(request))
                             .ifPresent(result -> process.loop().execute(() -> callback.accept(result)));
                     cluster = Node.start(
-                            settings(poisonCustomer),
-                            surroundings(process),
-                            holding(rows, stores),
-                            List.of(client),
-                            List.of(client),
-                            new Strain(() -> false, () -> false));
+                                    settings(poisonCustomer),
+                                    surroundings(process),
+                                    holding(rows, stores),
+                                    new SimulatedDisk(simulation.newRandom()),
+                                    List.of(client),
+                                    List.of(client),
+                                    new Strain(() -> false, () -> false))
+                            .cluster();
                 })
                 .start(0);
         simulation.runUntil(() -> led != null, Duration.ofMinutes(1));
@@ -89,8 +94,16 @@ final class LoneNode {
     private Stores holding(List<String> rows, Stores stores) {
         return new Stores() {
             @Override
-            public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
-                stores.open(id, nodes, store -> {
+            public void declareGone(int node) {
+                stores.declareGone(node);
+            }
+
+            @Override
+            public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+                stores.place(id, assignment, store -> {
+                    if (id.equals(Directory.GROUP)) {
+                        return onLeading.apply(store);
+                    }
                     rows.stream()
                             .map(row -> row.split(" "))
                             .forEach(row -> store.put(
@@ -125,24 +138,28 @@ final class LoneNode {
     /** The addresses and the folder are only labels: nothing opens them. */
     private static NodeSettings settings(Optional<String> poisonCustomer) {
         URI nowhere = URI.create("http://node.invalid:8080");
-        return new NodeSettings(
-                0,
-                Path.of("unused"),
-                "unused",
+        ClusterSettings cluster = new ClusterSettings(
                 List.of(nowhere),
-                NodeSettings.defaultPeers(List.of(nowhere)),
+                List.of("node.invalid:8180"),
                 1,
                 Map.of(),
                 List.of(nowhere),
                 List.of(nowhere),
                 "storefront",
                 "operator",
-                "cluster",
                 BACKLOG_LIMIT,
                 RETRY_BUDGET,
                 KEY_WINDOW,
                 Duration.ofSeconds(10),
-                poisonCustomer);
+                Duration.ofMinutes(1));
+        return new NodeSettings(
+                0,
+                NodeSettings.founder(cluster, 0, ""),
+                Path.of("unused"),
+                "unused",
+                "cluster",
+                poisonCustomer,
+                cluster);
     }
 
     private static ByteString firstByte(String service, char table) {

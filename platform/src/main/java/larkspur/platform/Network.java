@@ -14,7 +14,8 @@ public interface Network {
         REPLICATION(1),
         SAGA(2),
         NODE(3),
-        SHORT_OF_DISK(4);
+        SHORT_OF_DISK(4),
+        DIRECTORY(5);
 
         public final int number;
 

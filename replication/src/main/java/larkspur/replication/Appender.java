@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Appender {
     static final int MOST_ENTRIES = 256;
     private static final int ENOUGH_BYTES = 512 << 10;
+    private static final int LONG_HISTORY_ENTRIES = 2048;
     /** A follower that owes a reply for this many entries gets no more, so a dead node costs no reads. */
     private static final int MOST_UNANSWERED = 8;
 
@@ -45,6 +46,17 @@ final class Appender {
         return to != null && rejected.getFlow() >= to.firstFlow && sent.remove(follower, to);
     }
 
+    /** A node that joins again may have deleted all that it was sent. */
+    void forget(int follower) {
+        sent.remove(follower);
+    }
+
+    /** The entry after which a follower is served from the log. A blank one gets rows instead of a long history, and at a set rate. */
+    long oldestFor(long nextIndex) {
+        boolean rows = nextIndex == 1 && log.checkpointIndex() > LONG_HISTORY_ENTRIES;
+        return Math.max(log.base().index(), rows ? log.checkpointIndex() : 0);
+    }
+
     /** Null if it would only bring news of a commit, which can wait for the next entry or heartbeat. */
     Raft.Append.@Nullable Builder append(int follower, long nextIndex, long query, boolean heartbeat) {
         if (term != log.term()) {
@@ -58,7 +70,8 @@ final class Appender {
             to.firstFlow = lastFlow + 1;
         }
         to.index = Math.max(to.index, nextIndex - 1);
-        long previous = Math.max(to.index, log.base().index());
+        long oldest = oldestFor(nextIndex);
+        long previous = Math.max(to.index, oldest);
         boolean hasEntries =
                 previous == to.index && previous < log.lastIndex() && previous - nextIndex < MOST_UNANSWERED - 1;
         if (!hasEntries && !probe && !heartbeat && query <= to.query) {
@@ -68,7 +81,7 @@ final class Appender {
         Raft.Append.Builder append = Raft.Append.newBuilder()
                 .setEcho(RaftMessages.echo(query, ++lastFlow))
                 .setPrevious(Positions.write(log.positionOf(previous)))
-                .setOldest(previous == log.base().index());
+                .setOldest(previous == oldest);
         long last = hasEntries ? Math.min(log.lastIndex(), previous + MOST_ENTRIES) : to.index;
         for (long bytes = 0; to.index < last && bytes < ENOUGH_BYTES; to.index++) {
             ByteString effects = log.read(to.index + 1);

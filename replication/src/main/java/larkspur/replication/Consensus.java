@@ -10,6 +10,7 @@ import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.FollowerState;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
+import io.microraft.model.log.RaftGroupMembersView;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
@@ -24,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import larkspur.replication.Stores.Leadership;
+import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ import org.slf4j.LoggerFactory;
 /**
  * One MicroRaft node, behind plain calls that are over when they return. MicroRaft decides elections, what a follower accepts
  * and what is committed. This class reaches past its public interface only to move a follower's indexes back, to send
- * sooner and to step down, none of which Raft's safety depends on.
+ * sooner and to step down, none of which Raft's safety depends on, and to say who the members are.
  */
 final class Consensus {
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
@@ -55,6 +57,7 @@ final class Consensus {
 
     private record Outgoing(RaftEndpoint to, RaftMessage message) {}
 
+    private final Group group;
     private final String store;
     private final GroupLog log;
     private final Pulse pulse;
@@ -65,6 +68,7 @@ final class Consensus {
     private final Set<Integer> strangers = new HashSet<>();
     private final RaftNodeImpl raft;
     private final RaftState state;
+    private Membership members;
 
     /** @param committed an index in the log that is known to be committed */
     Consensus(
@@ -74,17 +78,19 @@ final class Consensus {
             Pulse pulse,
             RandomGenerator random,
             BiConsumer<Integer, Raft.Builder> send) {
+        this.group = group;
         this.store = group.name();
+        this.members = group.members();
         this.log = log;
         this.pulse = pulse;
         this.send = send;
         this.executor = new RaftExecutor(pulse, random);
         this.appender = new Appender(log);
-        RaftPersistence persistence = new RaftPersistence(log, this::commitIndex);
+        RaftPersistence persistence = new RaftPersistence(log, group.roster(), this::commitIndex);
         this.raft = (RaftNodeImpl) RaftNode.newBuilder()
                 .setGroupId(store)
                 .setConfig(CONFIG)
-                .setRestoredState(persistence.restore(group.self(), group.nodes(), committed))
+                .setRestoredState(persistence.restore(group.self(), committed))
                 .setStore(persistence)
                 .setStateMachine(persistence)
                 .setExecutor(executor)
@@ -97,6 +103,8 @@ final class Consensus {
 
     void start() {
         Future<?> _ = raft.start();
+        executor.drain();
+        show(members);
         run(false);
     }
 
@@ -122,18 +130,20 @@ final class Consensus {
         return leader == null ? null : new Leadership(Member.nodeOf(leader), term());
     }
 
-    long matchIndex(int follower) {
-        return follower(follower).matchIndex();
+    long matchIndex(int node) {
+        return isFollower(node) ? follower(node).matchIndex() : 0;
     }
 
     void onPulse() {
+        followRoster();
         executor.queueDueTimers();
         run(pulse.isHeartbeat());
     }
 
     void receive(int from, Raft message) {
+        followRoster();
         RaftMessages.Reader reader = new RaftMessages.Reader(store, new Member(from), message.getTerm());
-        boolean fromFollower = leads() && message.getTerm() == term();
+        boolean fromFollower = isFollower(from) && message.getTerm() == term();
         if (fromFollower && claimsMoreThanTheLog(from, message)) {
             return;
         }
@@ -214,21 +224,21 @@ final class Consensus {
         follower.matchIndex(Math.min(follower.matchIndex(), rejected.getCommitIndex()));
         follower.nextIndex(rejected.getCommitIndex() + 1);
         // A follower that lacks even the oldest entry is fetching a snapshot, and needs only heartbeats.
-        if (rejected.getPreviousIndex() > log.base().index()) {
+        if (rejected.getPreviousIndex() > appender.oldestFor(follower.nextIndex())) {
             sendWhatIsMissing(node);
         }
     }
 
     /** Stops counting what a follower has acknowledged, since it may have come back without it. */
     void forgetAcknowledgements(int node) {
-        if (leads()) {
+        if (isFollower(node)) {
             follower(node).matchIndex(0);
         }
     }
 
     /** Sends to a follower now, whatever is thought to be on its way. */
     void greet(int node) {
-        if (leads()) {
+        if (isFollower(node)) {
             raft.sendAppendEntriesRequest(new Member(node));
             run(true);
         }
@@ -243,6 +253,49 @@ final class Consensus {
             throw new IllegalStateException("MicroRaft refused an entry of " + store, result.exceptionNow());
         }
         return index;
+    }
+
+    /** Appends a change of members, which holds at once, and returns the entry. */
+    ByteString change(Membership next) {
+        LOG.info("Changing {} to voters {} and learners {}", store, next.getVotersList(), next.getLearnersList());
+        Membership placed = next.toBuilder()
+                .setPosition(Positions.write(term(), log.lastIndex() + 1))
+                .build();
+        next.getLearnersList().stream().filter(node -> !isFollower(node)).forEach(appender::forget);
+        // First, so that a node never holds its own removal: it could then have the best log and yet not stand.
+        show(placed);
+        ByteString entry = Roster.entryOf(placed);
+        append(entry);
+        return entry;
+    }
+
+    /** Takes up members that came with an append, or from outside the log. The second means that this node's term is long over. */
+    private void followRoster() {
+        if (!group.members().equals(members)) {
+            if (leads() || state.candidateState() != null) {
+                raft.toFollower(term());
+            }
+            show(group.members());
+        }
+    }
+
+    /**
+     * MicroRaft lets four voters commit on two, except while a change is pending. So each membership is shown to it twice,
+     * and the second is left pending.
+     */
+    private void show(Membership next) {
+        members = next;
+        long number = state.effectiveGroupMembers().getLogIndex() + 1;
+        RaftGroupMembersView view = Member.view(next, group.self(), number);
+        if (leads()) {
+            state.installGroupMembers(
+                    state.effectiveGroupMembers().populate(RaftMessages.MODEL.createRaftGroupMembersViewBuilder()));
+            raft.updateGroupMembers(number, view.getMembers(), view.getVotingMembers());
+            state.commitGroupMembers();
+        } else {
+            state.installGroupMembers(view);
+        }
+        raft.updateGroupMembers(number + 1, view.getMembers(), view.getVotingMembers());
     }
 
     /** Succeeds once a majority has acknowledged this leader, after this call. */
@@ -289,7 +342,7 @@ final class Consensus {
     }
 
     private void sendAppend(int to, long query, boolean heartbeat) {
-        if (!leads()) {
+        if (!isFollower(to)) {
             return;
         }
         // The appender does the flow control, so MicroRaft need not wait for a reply.
@@ -298,6 +351,10 @@ final class Consensus {
         if (append != null) {
             send.accept(to, Raft.newBuilder().setTerm(term()).setAppend(append.setCommitIndex(commitIndex())));
         }
+    }
+
+    private boolean isFollower(int node) {
+        return leads() && state.leaderState().getFollowerStateOrNull(new Member(node)) != null;
     }
 
     private FollowerState follower(int node) {

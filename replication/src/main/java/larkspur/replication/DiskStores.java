@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
+import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
@@ -38,6 +39,11 @@ public final class DiskStores implements AutoCloseable {
 
     public Stores stores() {
         return stores;
+    }
+
+    /** The node's folder, for what else it keeps there. */
+    public Disk disk() {
+        return disk;
     }
 
     private Executor thread(String name) {

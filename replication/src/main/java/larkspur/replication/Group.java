@@ -1,17 +1,62 @@
 package larkspur.replication;
 
 import java.util.List;
+import larkspur.replication.v1.Membership;
 
-/** A store's replicas, best leader first, and which of them is here. */
-record Group(StoreId id, String name, List<Integer> nodes, int self) {
-    Group(StoreId id, List<Integer> nodes, int self) {
-        this(id, id.toString(), List.copyOf(nodes), self);
-        if (!nodes.contains(self) || nodes.stream().distinct().count() != nodes.size()) {
-            throw new IllegalArgumentException("Node " + self + " can't hold a replica of " + id + " on " + nodes);
-        }
+/** A group as this node sees it: who its members are, and who they should be. */
+final class Group {
+    private final StoreId id;
+    private final String name;
+    private final int self;
+    private final Roster roster;
+    private Assignment assignment;
+
+    Group(StoreId id, Assignment assignment, int self) {
+        this.id = id;
+        this.name = id.toString();
+        this.self = self;
+        this.assignment = assignment;
+        this.roster = new Roster(assignment.recorded());
     }
 
+    void assign(Assignment latest) {
+        assignment = latest;
+        roster.learn(latest.recorded());
+    }
+
+    /** Whether another node holds all that was committed before this one last stopped. */
     boolean hasPeers() {
-        return nodes.size() > 1;
+        return !assignment.recorded().getVotersList().equals(List.of(self));
+    }
+
+    /** Whether it has been voted out and is not wanted back, and the map says where the group has gone. */
+    boolean isDismissed() {
+        return !assignment.names(self)
+                && !Memberships.isLater(roster.committed(), assignment.recorded())
+                && !Memberships.includes(members(), self);
+    }
+
+    Membership members() {
+        return roster.effective();
+    }
+
+    StoreId id() {
+        return id;
+    }
+
+    String name() {
+        return name;
+    }
+
+    int self() {
+        return self;
+    }
+
+    Roster roster() {
+        return roster;
+    }
+
+    Assignment assignment() {
+        return assignment;
     }
 }

@@ -14,7 +14,7 @@ import larkspur.storage.SharedLog;
  * which is safe because every message waits here, so no vote, acknowledgement or entry leaves a node that could forget it.
  */
 final class GroupCommit {
-    static final int WIRE_VERSION = 1;
+    static final int WIRE_VERSION = 2;
 
     private record Held(int node, Envelope message) {}
 

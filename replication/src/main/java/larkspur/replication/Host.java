@@ -1,5 +1,7 @@
 package larkspur.replication;
 
+import java.util.HashSet;
+import java.util.Set;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
 
@@ -14,6 +16,9 @@ final class Host {
     final Worker rowsWorker;
     /** Reads and writes snapshots' files. */
     final Worker snapshotWorker;
+
+    /** The nodes whose disks an operator has declared gone. */
+    final Set<Integer> gone = new HashSet<>();
 
     private int replicas;
     private boolean leaving;
@@ -31,8 +36,8 @@ final class Host {
         return new Worker(machine.loop(), machine.threads().apply(name));
     }
 
-    void addReplica() {
-        replicas++;
+    void countReplicas(int count) {
+        replicas = count;
     }
 
     /** One store's share of the heap for recent rows. A cap keeps each checkpoint short on a node with few stores. */

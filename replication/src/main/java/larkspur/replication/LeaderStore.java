@@ -8,6 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import larkspur.replication.v1.Membership;
 import larkspur.storage.Draft;
 import larkspur.storage.Effect;
 import larkspur.storage.Effect.Kind;
@@ -31,6 +32,7 @@ final class LeaderStore implements Store {
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private @Nullable Leader leader;
     private List<Runnable> tasks = new ArrayList<>();
+    private @Nullable ByteString change;
     private long lastIndex;
     private boolean wantsSeal;
     private boolean wantsConfirmation;
@@ -141,8 +143,19 @@ final class LeaderStore implements Store {
         wantsConfirmation = false;
     }
 
+    /** Appends a change of members, as an entry of its own. The store must be drained, so that it is the next to commit. */
+    void change(Membership next) {
+        change = consensus.change(next);
+        waiting.add(new Waiting(++lastIndex, null, List.of()));
+    }
+
     void commit(Position entry) {
-        draft.commit(entry);
+        if (change == null) {
+            draft.commit(entry);
+        } else {
+            rows.apply(change, entry);
+            change = null;
+        }
     }
 
     void runReadyTasks() {
@@ -168,9 +181,12 @@ final class LeaderStore implements Store {
                 };
     }
 
-    /** While held it seals nothing, so that what is in flight can finish before a hand-over. */
+    /** While held it seals nothing, so that what is in flight can finish before a hand-over or a change. */
     void hold(boolean hold) {
         held = hold;
+        if (!deposed && canSeal()) {
+            requestSeal.run();
+        }
     }
 
     boolean isDrained() {

@@ -25,26 +25,23 @@ import larkspur.storage.Position;
  */
 final class RaftPersistence implements RaftStore, StateMachine {
     private final GroupLog log;
+    private final Roster roster;
     private final LongSupplier commitIndex;
 
-    RaftPersistence(GroupLog log, LongSupplier commitIndex) {
+    RaftPersistence(GroupLog log, Roster roster, LongSupplier commitIndex) {
         this.log = log;
+        this.roster = roster;
         this.commitIndex = commitIndex;
     }
 
     /** Shows MicroRaft a snapshot at the commit index, and the terms of the entries after it. */
-    RestoredRaftState restore(int self, List<Integer> nodes, long committed) {
-        List<RaftEndpoint> members =
-                nodes.stream().<RaftEndpoint>map(Member::new).toList();
-        RaftGroupMembersView view = MODEL.createRaftGroupMembersViewBuilder()
-                .setMembers(members)
-                .setVotingMembers(members)
-                .build();
+    RestoredRaftState restore(int self, long committed) {
+        RaftGroupMembersView view = Member.view(roster.effective(), self, 0);
         Position snapshot = log.positionOf(committed);
         return new RestoredRaftState(
                 MODEL.createRaftEndpointPersistentStateBuilder()
                         .setLocalEndpoint(new Member(self))
-                        .setVoting(true)
+                        .setVoting(roster.effective().getVotersList().contains(self))
                         .build(),
                 view,
                 MODEL.createRaftTermPersistentStateBuilder()
@@ -73,7 +70,9 @@ final class RaftPersistence implements RaftStore, StateMachine {
     public void persistLogEntries(List<LogEntry> entries) {
         for (LogEntry entry : entries) {
             Position position = new Position(entry.getTerm(), entry.getIndex());
-            log.append(position, (ByteString) entry.getOperation(), commitIndex.getAsLong());
+            ByteString bytes = (ByteString) entry.getOperation();
+            log.append(position, bytes, commitIndex.getAsLong());
+            roster.appended(position.index(), bytes);
         }
     }
 

@@ -5,15 +5,20 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import larkspur.platform.Network;
 import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.Membership;
 import larkspur.storage.Corruption;
 import larkspur.storage.Rows;
 import larkspur.storage.SharedLog;
+import larkspur.storage.StoreFolder;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,11 +36,18 @@ public final class RaftStores implements Stores {
     private final SnapshotSender sender;
     private final Map<StoreId, Replica> replicas = new LinkedHashMap<>();
     private final Map<String, Replica> byName = new HashMap<>();
+    private final Map<String, Membership> recorded = new HashMap<>();
+    /** Folders that were found at the start. Only a replica that is open can tell whether it may go. */
+    private final Set<String> unopened;
+    /** What to do for each once its folder is gone. */
+    private final Map<StoreId, Runnable> deleting = new HashMap<>();
+
     private final List<HandOver> handOvers = new ArrayList<>();
 
     /** Recovers the log, which blocks. */
     public RaftStores(Machine machine, Limits limits) {
         host = new Host(machine, limits, recoverLog(machine, limits));
+        unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
         fetcher = new SnapshotFetcher(host);
         sender = new SnapshotSender(host);
         machine.network().listen(Network.Topic.REPLICATION, this::receive);
@@ -55,19 +67,43 @@ public final class RaftStores implements Stores {
     }
 
     @Override
-    public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
-        Group group = new Group(id, nodes, host.machine.node());
-        if (replicas.containsKey(id)) {
-            throw new IllegalArgumentException(id + " is already open");
+    public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+        recorded.put(id.toString(), assignment.recorded());
+        Replica replica = replicas.get(id);
+        if (replica != null) {
+            replica.group().assign(assignment);
+        } else if (deleting.containsKey(id)) {
+            deleting.put(id, () -> place(id, assignment, onLeading));
+        } else if (unopened.remove(id.toString()) || assignment.names(host.machine.node())) {
+            open(new Group(id, assignment, host.machine.node()), onLeading);
         }
+    }
+
+    private void open(Group group, Function<Store, Store.Leader> onLeading) {
         if (!group.hasPeers()) {
             SharedLog.requireNoneSetAside(host.machine.disk());
         }
         Replica replica = new Replica(host, group, fetcher, onLeading);
-        replicas.put(id, replica);
+        replicas.put(group.id(), replica);
         byName.put(group.name(), replica);
-        host.addReplica();
+        host.countReplicas(replicas.size());
         replica.start();
+    }
+
+    private void deleteIfDismissed(Replica replica) {
+        if (replica.group().isDismissed() && !fetcher.isFetchingFor(replica) && !sender.isServing(replica)) {
+            StoreId id = replica.group().id();
+            replicas.remove(id);
+            byName.remove(replica.name());
+            host.countReplicas(replicas.size());
+            deleting.put(id, () -> {});
+            replica.delete(() -> Objects.requireNonNull(deleting.remove(id)).run());
+        }
+    }
+
+    @Override
+    public void declareGone(int node) {
+        host.gone.add(node);
     }
 
     @Override
@@ -95,7 +131,14 @@ public final class RaftStores implements Stores {
                     .formatted(from, message.getVersion(), GroupCommit.WIRE_VERSION));
         }
         Replica replica = byName.get(message.getStore());
-        if (replica == null || !replica.gate().isPeer(from)) {
+        if (from == host.machine.node() || host.gone.contains(from)) {
+            return;
+        }
+        if (replica == null) {
+            Membership members = recorded.get(message.getStore());
+            if (members != null && message.hasAsk()) {
+                host.commit.send(from, message.getStore(), StartGate.answerWithoutReplica(message.getAsk(), members));
+            }
             return;
         }
         switch (message.getBodyCase()) {
@@ -115,6 +158,9 @@ public final class RaftStores implements Stores {
     private void onPulse() {
         // A leader that starts may open further stores.
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
+        if (host.pulse.isHeartbeat()) {
+            List.copyOf(replicas.values()).forEach(this::deleteIfDismissed);
+        }
         fetcher.onPulse();
         sender.onPulse();
         beginMostUrgentCheckpoint();

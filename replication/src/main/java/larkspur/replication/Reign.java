@@ -1,29 +1,28 @@
 package larkspur.replication;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One term as leader: it serves once earlier terms are applied, and hands on when a better node can lead. A hand-over stops
- * sealing, lets what is in flight finish and reach the heir, and only then deposes. If that takes too long, it serves on.
+ * One term as leader: it serves once earlier terms are applied, moves its group toward the target, and hands on when a better
+ * node can lead. A hand-over or a change of members first stops sealing and lets what is in flight finish. If that takes too
+ * long, it serves on.
  */
 final class Reign {
-    /** A follower this close to the leader can close the gap within one append. */
-    static final int NEAR_ENTRIES = 64;
 
-    private static final int FRESH_PULSES = Pulse.PER_SECOND / 2;
     private static final int STEP_PULSES = Pulse.PER_SECOND / 2;
     private static final int RETRY_PULSES = 2 * Pulse.PER_SECOND;
 
     private sealed interface Stage {}
 
-    private record Leading(long noHandOverBefore) implements Stage {}
+    private record Leading(long undisturbedUntil) implements Stage {}
+
+    private record Changing(long deadline) implements Stage {}
 
     private record Draining(int heir, long deadline) implements Stage {}
 
@@ -31,21 +30,22 @@ final class Reign {
 
     private final Group group;
     private final Consensus consensus;
+    private final StartGate gate;
     private final GroupLog log;
     private final Pulse pulse;
     private final int term;
-    /** When each follower last said that it can lead. */
-    private final Map<Integer, Long> willing = new HashMap<>();
-
+    private final Followers followers;
     private Stage stage = new Leading(0);
     private @Nullable LeaderStore store;
 
-    Reign(Group group, Consensus consensus, GroupLog log, Pulse pulse) {
+    Reign(Group group, Consensus consensus, StartGate gate, GroupLog log, Pulse pulse) {
         this.group = group;
         this.consensus = consensus;
+        this.gate = gate;
         this.log = log;
         this.pulse = pulse;
         this.term = consensus.term();
+        this.followers = new Followers(group, consensus, pulse);
     }
 
     boolean isOver() {
@@ -59,11 +59,7 @@ final class Reign {
     }
 
     void heard(int follower, Raft message) {
-        if (!message.getCanLead()) {
-            willing.remove(follower);
-        } else if (message.hasAppended()) {
-            willing.put(follower, pulse.now());
-        }
+        followers.heard(follower, message);
     }
 
     boolean awaitsStore() {
@@ -76,13 +72,14 @@ final class Reign {
     }
 
     boolean wantsHandOver(boolean leaving) {
-        return stage instanceof Leading(long notBefore) && pulse.now() >= notBefore && heir(leaving) != null;
+        return isFree() && heir(leaving) != null;
     }
 
     /** Call just after a seal, so that work that was already taken on is in flight. */
     void considerHandOver(boolean leaving) {
-        if (wantsHandOver(leaving)) {
-            enter(new Draining(Objects.requireNonNull(heir(leaving)), pulse.now() + STEP_PULSES));
+        Integer heir = isFree() ? heir(leaving) : null;
+        if (heir != null) {
+            enter(new Draining(heir, pulse.now() + STEP_PULSES));
         }
     }
 
@@ -90,28 +87,53 @@ final class Reign {
         return !(stage instanceof Leading) || heir(true) != null;
     }
 
+    private boolean isFree() {
+        return stage instanceof Leading(long until) && pulse.now() >= until;
+    }
+
     private @Nullable Integer heir(boolean leaving) {
-        List<Integer> nodes = group.nodes();
-        for (int node : leaving ? nodes : nodes.subList(0, nodes.indexOf(group.self()))) {
-            Long said = willing.get(node);
-            if (said != null
-                    && pulse.now() - said <= FRESH_PULSES
-                    && consensus.matchIndex(node) + NEAR_ENTRIES >= consensus.commitIndex()) {
+        int rank = group.assignment().rank(group.self());
+        if (rank == 0 && !leaving) {
+            return null;
+        }
+        List<Integer> target = group.assignment().target();
+        List<Integer> voters = group.members().getVotersList();
+        // Each hand-over puts the calls in flight in doubt, so in mid-move it waits until it is the one to go.
+        if (!leaving && !voters.containsAll(target) && voters.size() <= target.size()) {
+            return null;
+        }
+        for (int node : leaving ? target : target.subList(0, rank)) {
+            if (voters.contains(node) && followers.isCaughtUp(node)) {
                 return node;
             }
         }
-        return null;
+        return leaving
+                ? voters.stream().filter(followers::isCaughtUp).findFirst().orElse(null)
+                : null;
     }
 
-    void continueHandOver() {
-        if (stage instanceof Draining(int heir, long deadline)) {
-            if ((store == null || store.isDrained()) && consensus.matchIndex(heir) == log.lastIndex()) {
-                end();
-                enter(new Abdicated(heir, pulse.now() + STEP_PULSES));
-                consensus.askToTakeOver(heir);
-            } else if (pulse.now() > deadline) {
-                enter(new Leading(pulse.now() + RETRY_PULSES));
+    /** Takes the next step of a hand-over or a change of members, if what was in flight has finished. */
+    void proceed() {
+        switch (stage) {
+            case Draining(int heir, long deadline) -> {
+                if ((store == null || store.isDrained()) && consensus.matchIndex(heir) == log.lastIndex()) {
+                    end();
+                    enter(new Abdicated(heir, pulse.now() + STEP_PULSES));
+                    consensus.askToTakeOver(heir);
+                } else {
+                    giveUpAfter(deadline);
+                }
             }
+            case Changing(long deadline) -> {
+                // So a new voter's word counts for no entry unless its log also says that it votes.
+                if (store != null && store.isDrained()) {
+                    nextMembership().ifPresent(store::change);
+                    enter(new Leading(0));
+                } else {
+                    giveUpAfter(deadline);
+                }
+            }
+            case Leading _, Abdicated _ -> {}
         }
     }
 
@@ -123,6 +145,31 @@ final class Reign {
             } else {
                 consensus.askToTakeOver(heir);
             }
+        } else if (store != null && isFree() && nextMembership().isPresent()) {
+            enter(new Changing(pulse.now() + STEP_PULSES));
+        }
+    }
+
+    private Optional<Membership> nextMembership() {
+        Membership now = group.members();
+        List<Integer> target = group.assignment().target();
+        if (now.getLearnersCount() == 0
+                && now.getVotersCount() == target.size()
+                && now.getVotersList().containsAll(target)) {
+            return Optional.empty();
+        }
+        return new Reshaping(
+                        group.self(),
+                        group.assignment(),
+                        followers::isSilent,
+                        gate::canBeHeardBy,
+                        followers::isCaughtUp)
+                .next(now);
+    }
+
+    private void giveUpAfter(long deadline) {
+        if (pulse.now() > deadline) {
+            enter(new Leading(pulse.now() + RETRY_PULSES));
         }
     }
 
@@ -137,7 +184,7 @@ final class Reign {
     private void enter(Stage next) {
         stage = next;
         if (store != null) {
-            store.hold(next instanceof Draining);
+            store.hold(!(next instanceof Leading));
         }
     }
 }

@@ -53,7 +53,7 @@ final class Replica {
         this.onLeading = onLeading;
         this.folder = new StoreFolder(host.machine.disk(), host.machine.engine(), group.name());
         this.log = host.log.group(group.name());
-        this.gate = new StartGate(group.self(), group.nodes(), log, host.machine.random(), this::send);
+        this.gate = new StartGate(group, log, host.gone, host.machine.random(), this::send);
         adopt(folder.recover(group.hasPeers()));
     }
 
@@ -68,6 +68,7 @@ final class Replica {
             log.reset(checkpoint);
         }
         rows = opened;
+        group.roster().load(rows, log);
         checkpointer = new Checkpointer(host, rows, log);
         lineage = host.machine.random().nextLong();
     }
@@ -144,13 +145,14 @@ final class Replica {
     /** Two followers that time out together would grant each other's pre-vote and split the real one, so one gives way. */
     private boolean outranks(int rival, Raft request) {
         return mayStand()
-                && group.nodes().indexOf(group.self()) < group.nodes().indexOf(rival)
+                && group.assignment().rank(group.self()) < group.assignment().rank(rival)
                 && log.last().reaches(Positions.read(request.getVoteRequest().getLast()));
     }
 
     void onPulse() {
         if (host.pulse.isHeartbeat()) {
             gate.ask();
+            tryOpenGate();
         }
         if (host.pulse.now() % WARNING_PULSES == 0
                 && leadership() == null
@@ -180,7 +182,7 @@ final class Replica {
         }
         if (reign == null && consensus != null && consensus.leads()) {
             LOG.info("Leading {} in term {}", group.name(), consensus.term());
-            reign = new Reign(group, consensus, log, host.pulse);
+            reign = new Reign(group, consensus, gate, log, host.pulse);
         }
     }
 
@@ -211,7 +213,7 @@ final class Replica {
         } else {
             store.runReadyTasks();
         }
-        reign.continueHandOver();
+        reign.proceed();
         if (reign.wantsHandOver(host.isLeaving())) {
             host.commit.include(this);
         }
@@ -223,6 +225,7 @@ final class Replica {
     private void apply() {
         // A lone replica's entries are committed before they are synced.
         long target = Math.min(commitIndex(), log.syncedIndex());
+        group.roster().committedUpTo(target);
         LeaderStore store = leaderStore();
         for (long bytes = 0; rows.applied().index() < target && !checkpointer.isFull(); ) {
             if (bytes > APPLY_BYTES) {
@@ -261,12 +264,7 @@ final class Replica {
      * crash with a sound disk.
      */
     void install(int sourceTerm, Runnable done) {
-        installing = true;
-        consensus = null;
-        if (reign != null) {
-            reign.end();
-            reign = null;
-        }
+        suspend();
         // Otherwise it could tell a deposed leader that it holds entries which that leader never saw committed.
         if (sourceTerm > log.term()) {
             log.vote(sourceTerm, GroupLog.NO_VOTE);
@@ -285,11 +283,38 @@ final class Replica {
                 });
     }
 
+    /** Deletes this copy, which is then of no further use. Its term and vote stay in the log. */
+    void delete(Runnable done) {
+        LOG.info(
+                "Deleting {}, which is now on nodes {}",
+                group.name(),
+                group.members().getVotersList());
+        suspend();
+        log.reset(Position.START);
+        host.log.sync();
+        Rows old = rows;
+        host.rowsWorker.run(
+                () -> {
+                    old.database().close();
+                    folder.delete();
+                },
+                done);
+    }
+
+    private void suspend() {
+        installing = true;
+        consensus = null;
+        if (reign != null) {
+            reign.end();
+            reign = null;
+        }
+    }
+
     private boolean isReady() {
         return consensus != null
                 && gate.isPastFloor()
                 && !fetcher.isFetchingFor(this)
-                && rows.applied().index() + Reign.NEAR_ENTRIES >= Math.max(leadersCommitIndex, commitIndex());
+                && rows.applied().index() + Followers.NEAR_ENTRIES >= Math.max(leadersCommitIndex, commitIndex());
     }
 
     /** Whether it leads and has somebody to hand on to. */
@@ -306,8 +331,9 @@ final class Replica {
         return new ReplicaStatus(
                 group.id(),
                 leadership(),
-                isReady(),
+                isReady() && group.members().getVotersList().contains(group.self()),
                 gate.waitingFor(),
+                group.roster().committed(),
                 commitIndex(),
                 rows.checkpoint().index());
     }
@@ -328,6 +354,10 @@ final class Replica {
 
     String name() {
         return group.name();
+    }
+
+    Group group() {
+        return group;
     }
 
     StartGate gate() {

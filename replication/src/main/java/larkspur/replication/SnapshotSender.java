@@ -64,6 +64,10 @@ final class SnapshotSender {
         }
     }
 
+    boolean isServing(Replica replica) {
+        return exports.keySet().stream().anyMatch(reader -> reader.replica.equals(replica));
+    }
+
     private static boolean supersedes(Round next, Round last) {
         return next.getTransfer() != last.getTransfer() || next.getNumber() > last.getNumber();
     }

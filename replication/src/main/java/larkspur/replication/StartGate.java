@@ -1,15 +1,16 @@
 package larkspur.replication;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
 import larkspur.replication.v1.UnknownTicket;
 import larkspur.storage.GroupLog;
@@ -22,8 +23,11 @@ import larkspur.storage.Position;
  * last position before it takes part. It treats its vote in the highest term as spent. Until its own log reaches the highest
  * position, the floor, it does not stand, and votes only for logs that do.
  *
+ * <p>It may also have forgotten who its peers are. They are the members of the latest membership that anybody knows to be
+ * committed, and of any later one that anybody holds. Learners are among them, since one may have been promoted.
+ *
  * <p>A forgotten message that is still on its way must never count. An answer therefore carries a new ticket, and from then
- * on the peer hears only messages that show it. The rule is checked in models/start-gate.pml.
+ * on the peer hears only messages that show it. The rules are checked in models/.
  */
 final class StartGate {
     private static final long NO_TICKET = 0;
@@ -32,43 +36,57 @@ final class StartGate {
         long life;
         long ticketGiven = NO_TICKET;
         long ticketHeld = NO_TICKET;
+        /** A message for it was dropped for want of a ticket. */
+        boolean missed;
+
         boolean answered;
         Position reported = Position.START;
+        Membership members = Membership.getDefaultInstance();
     }
 
-    private final int self;
+    private final Group group;
     private final GroupLog log;
+    private final Set<Integer> gone;
     private final RandomGenerator random;
     private final BiConsumer<Integer, Envelope.Builder> send;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final long life;
     private int highestTerm;
-    private Position floor = Position.START;
+    /** Those whose logs make the floor. Empty until it opens. */
+    private List<Integer> witnesses = List.of();
+
     private boolean open;
     private boolean pastFloor;
 
+    /** @param gone the nodes whose disks an operator has declared gone, which count as empty */
     StartGate(
-            int self,
-            List<Integer> nodes,
+            Group group,
             GroupLog log,
+            Set<Integer> gone,
             RandomGenerator random,
             BiConsumer<Integer, Envelope.Builder> send) {
-        this.self = self;
+        this.group = group;
         this.log = log;
+        this.gone = gone;
         this.random = random;
         this.send = send;
         this.life = random.nextLong();
-        nodes.stream().filter(node -> node != self).forEach(node -> peers.put(node, new Peer()));
     }
 
-    /** Asks the peers whose ticket this replica lacks, and those that it waits for. */
+    /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
     void ask() {
-        List<Integer> awaited = waitingFor();
+        // One that has answered may since have learnt that a silent one is no longer a member.
+        Set<Integer> asked = open ? new TreeSet<>(waitingFor()) : required();
+        Memberships.members(group.members()).stream()
+                .filter(node -> node != group.self() && !gone.contains(node) && !canBeHeardBy(node))
+                .forEach(asked::add);
         peers.forEach((node, peer) -> {
-            if (peer.ticketHeld == NO_TICKET || awaited.contains(node)) {
-                ask(node);
+            if (peer.missed) {
+                peer.missed = false;
+                asked.add(node);
             }
         });
+        asked.forEach(this::ask);
     }
 
     private void ask(int node) {
@@ -91,24 +109,36 @@ final class StartGate {
                 .setLife(ask.getLife())
                 .setTicket(peer.ticketGiven)
                 .setTerm(log.term())
-                .setLast(Positions.write(log.last()));
+                .setLast(Positions.write(log.last()))
+                .setCommitted(group.roster().committed())
+                .setEffective(group.members());
         send.accept(from, Envelope.newBuilder().setAnswer(answer));
         return restarted;
     }
 
+    /** From a node that holds nothing of the group. If it once did, its map says where the group has gone. */
+    static Envelope.Builder answerWithoutReplica(Ask ask, Membership recorded) {
+        return Envelope.newBuilder()
+                .setAnswer(Answer.newBuilder()
+                        .setLife(ask.getLife())
+                        .setCommitted(recorded)
+                        .setEffective(recorded));
+    }
+
     /** Returns whether this replica can now be heard by a peer that could not hear it before. */
     boolean take(int from, Answer answer) {
-        Peer peer = peer(from);
         if (answer.getLife() != life) {
             return false;
         }
+        Peer peer = peer(from);
         // Any one answer is enough. The lowest is kept, or it could wait for an entry that has since gone with a peer's
-        // disk.
-        Position last = Positions.read(answer.getLast());
+        // disk. A learner's log has never counted, and could be a floor that no voter reaches.
+        boolean votes = answer.getEffective().getVotersList().contains(from);
+        Position last = votes ? Positions.read(answer.getLast()) : Position.START;
         peer.reported = peer.answered && last.reaches(peer.reported) ? peer.reported : last;
         peer.answered = true;
-        floor = Collections.max(
-                peers.values().stream().map(each -> each.reported).toList());
+        peer.members = answer.getEffective();
+        group.roster().learn(answer.getCommitted());
         highestTerm = Math.max(highestTerm, answer.getTerm());
         boolean isNew = peer.ticketHeld != answer.getTicket();
         peer.ticketHeld = answer.getTicket();
@@ -121,24 +151,32 @@ final class StartGate {
 
     /** Returns true once, when every peer has answered. Raft may then start. */
     boolean tryOpen() {
-        if (open || !peers.values().stream().allMatch(peer -> peer.answered)) {
+        if (open || !waitingFor().isEmpty()) {
             return false;
         }
         open = true;
-        log.vote(Math.max(highestTerm, Math.max(log.term(), log.last().term())), self);
+        witnesses = List.copyOf(required());
+        int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
+        log.vote(Math.max(term, floor().term()), group.self());
         return true;
     }
 
     boolean isPastFloor() {
-        pastFloor = pastFloor || (open && log.positionOf(log.syncedIndex()).reaches(floor));
+        pastFloor = pastFloor || (open && log.positionOf(log.syncedIndex()).reaches(floor()));
         return pastFloor;
     }
 
     /** The peers that have not answered, or else those whose logs it must reach. */
     List<Integer> waitingFor() {
-        return peers.keySet().stream()
-                .filter(node -> open ? !isPastFloor() && peer(node).reported.equals(floor) : !peer(node).answered)
-                .toList();
+        if (!open) {
+            return required().stream().filter(node -> !peer(node).answered).toList();
+        }
+        return isPastFloor()
+                ? List.of()
+                : witnesses.stream()
+                        .filter(node ->
+                                !gone.contains(node) && peer(node).reported.equals(floor()))
+                        .toList();
     }
 
     boolean admits(int from, Raft message) {
@@ -148,22 +186,48 @@ final class StartGate {
         }
         return !message.hasVoteRequest()
                 || isPastFloor()
-                || Positions.read(message.getVoteRequest().getLast()).reaches(floor);
+                || Positions.read(message.getVoteRequest().getLast()).reaches(floor());
     }
 
     /** Sends a Raft message, unless the peer would refuse it. */
     void pass(int to, Raft.Builder message) {
-        long ticket = peer(to).ticketHeld;
-        if (ticket != NO_TICKET) {
-            send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(ticket)));
+        Peer peer = peer(to);
+        if (peer.ticketHeld == NO_TICKET) {
+            peer.missed = true;
+        } else {
+            send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(peer.ticketHeld)));
         }
     }
 
-    boolean isPeer(int node) {
-        return peers.containsKey(node);
+    boolean canBeHeardBy(int node) {
+        return peer(node).ticketHeld != NO_TICKET;
+    }
+
+    private Set<Integer> required() {
+        Membership committed = group.roster().committed();
+        Set<Integer> required = new TreeSet<>(Memberships.members(committed));
+        required.addAll(Memberships.members(group.members()));
+        for (Peer peer : peers.values()) {
+            if (Memberships.isLater(peer.members, committed)) {
+                required.addAll(Memberships.members(peer.members));
+            }
+        }
+        required.remove(group.self());
+        required.removeAll(gone);
+        return required;
+    }
+
+    private Position floor() {
+        Position floor = Positions.read(group.roster().committed().getPosition());
+        for (int node : witnesses) {
+            if (!gone.contains(node) && !floor.reaches(peer(node).reported)) {
+                floor = peer(node).reported;
+            }
+        }
+        return floor;
     }
 
     private Peer peer(int node) {
-        return Objects.requireNonNull(peers.get(node));
+        return peers.computeIfAbsent(node, _ -> new Peer());
     }
 }

@@ -2,17 +2,22 @@ package larkspur.replication;
 
 import java.util.List;
 import java.util.function.Function;
+import larkspur.replication.v1.Membership;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas on one node. They share one log, one fsync a tick and one connection to each peer. Use it on the loop. */
 public interface Stores {
     /**
-     * Opens this node's replica of a store, from disk if it is there.
+     * Says where a group is and should be, at a start and whenever that changes. If it names this node, a replica is opened,
+     * from disk if it is there. Its leader moves the group toward the target, and a replica that is left behind is deleted.
      *
-     * @param nodes where the store's replicas are. The first that is up and has caught up is made the leader
+     *
      * @param onLeading called each time this replica becomes the leader
      */
-    void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading);
+    void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading);
+
+    /** Takes an operator's word that a node's disk is gone for good. No replica waits for that node, or hears it, again. */
+    void declareGone(int node);
 
     /** Who this node's replica believes leads, or null if it knows of none or this node has no such replica. */
     @Nullable
@@ -31,12 +36,14 @@ public interface Stores {
      *
      * @param ready it has caught up and votes
      * @param waitingFor the nodes that must answer before it can take part
+     * @param members the latest that it knows to be committed
      */
     record ReplicaStatus(
             StoreId id,
             @Nullable Leadership leadership,
             boolean ready,
             List<Integer> waitingFor,
+            Membership members,
             long commitIndex,
             long checkpointIndex) {}
 }

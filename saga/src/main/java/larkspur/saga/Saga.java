@@ -54,7 +54,7 @@ public final class Saga {
         return requests;
     }
 
-    /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#open}. */
+    /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(StoreId group, Store store) {
         List<Reign> begun = new ArrayList<>();
         for (Participant participant : participants) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import larkspur.replication.Assignment;
 import larkspur.replication.StoreId;
 import larkspur.rules.UnreadableException;
 import larkspur.testkit.SimulatedCluster;
@@ -226,7 +227,7 @@ class SagaTest {
             for (Counters service : List.of(source, sink)) {
                 StoreId group = new StoreId(service.name(), 0);
                 if (APART.nodesOf(group).contains(process.node())) {
-                    stores.open(group, APART.nodesOf(group), store -> saga.lead(group, store));
+                    stores.place(group, Assignment.founding(APART.nodesOf(group)), store -> saga.lead(group, store));
                 }
                 var requests = saga.requestsTo(service, () -> overloaded);
                 if (process.node() == CLIENT) {

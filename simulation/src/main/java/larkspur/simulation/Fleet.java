@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.HttpApi;
 import larkspur.load.history.Micros;
+import larkspur.node.ClusterSettings;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
 import larkspur.node.Strain;
@@ -155,12 +156,14 @@ final class Fleet {
         RandomGenerator random = simulation.newRandom();
         InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
         Cluster view = Node.start(
-                settings(node),
-                new Surroundings(node, loop, process.ticker(), process.network(), clock, random),
-                leaders.watch(process, stores),
-                List.of(client(process, Provider.PAYMENT)),
-                List.of(client(process, Provider.WAREHOUSE)),
-                new Strain(() -> host.overloaded, () -> false));
+                        settings(node),
+                        new Surroundings(node, loop, process.ticker(), process.network(), clock, random),
+                        leaders.watch(process, stores),
+                        cluster.disk(node),
+                        List.of(client(process, Provider.PAYMENT)),
+                        List.of(client(process, Provider.WAREHOUSE)),
+                        new Strain(() -> host.overloaded, () -> false))
+                .cluster();
         HttpApi api = new HttpApi(
                 loop,
                 view,
@@ -186,23 +189,29 @@ final class Fleet {
         List<URI> urls = plan.nodeNumbers().stream()
                 .map(number -> URI.create("http://node" + number + ".invalid:8080"))
                 .toList();
-        return new NodeSettings(
-                node,
-                Path.of("unused"),
-                "unused",
+        ClusterSettings shared = new ClusterSettings(
                 urls,
-                NodeSettings.defaultPeers(urls),
+                urls.stream()
+                        .map(url -> NodeSettings.defaultPeer("--nodes", url))
+                        .toList(),
                 plan.shards(),
                 plan.serviceNodes(),
                 List.of(URI.create("http://payment.invalid")),
                 List.of(URI.create("http://warehouse.invalid")),
                 STOREFRONT_KEY,
                 OPERATOR_KEY,
-                "cluster",
                 plan.backlogLimit(),
                 plan.retryBudget(),
                 keyWindow,
                 plan.callTimeout(),
-                Optional.of(POISONED_CUSTOMER).filter(_ -> hosts.get(node).poisoned));
+                Duration.ofMinutes(1));
+        return new NodeSettings(
+                node,
+                NodeSettings.founder(shared, node, ""),
+                Path.of("unused"),
+                "unused",
+                "cluster",
+                Optional.of(POISONED_CUSTOMER).filter(_ -> hosts.get(node).poisoned),
+                shared);
     }
 }

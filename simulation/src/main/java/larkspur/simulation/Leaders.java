@@ -10,6 +10,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import larkspur.directory.Directory;
+import larkspur.replication.Assignment;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
@@ -74,8 +76,16 @@ final class Leaders {
     Stores watch(SimulatedProcess process, Stores stores) {
         return new Stores() {
             @Override
-            public void open(StoreId id, List<Integer> nodes, Function<Store, Store.Leader> onLeading) {
-                stores.open(id, nodes, store -> {
+            public void declareGone(int node) {
+                stores.declareGone(node);
+            }
+
+            @Override
+            public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+                stores.place(id, assignment, store -> {
+                    if (id.equals(Directory.GROUP)) {
+                        return onLeading.apply(store);
+                    }
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
                     Term term = new Term(
                             number, process, store, onLeading.apply(poison.lace(plant.store(store, process.loop()))));

@@ -158,6 +158,10 @@ public final class GroupLog {
         trim(Math.min(index, lastIndex() - MOST_KEPT_ENTRIES));
     }
 
+    public long checkpointIndex() {
+        return checkpointIndex;
+    }
+
     /** How many full segments only a new checkpoint of this group can free. */
     public long pinnedSegments() {
         return Math.max(0, shared.current().number() - oldestSegmentNeeded());

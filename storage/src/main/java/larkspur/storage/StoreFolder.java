@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.List;
 import larkspur.platform.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -7,6 +8,7 @@ import org.slf4j.LoggerFactory;
 /** One replica's folders, and the moves between them, each of which a crash may interrupt. All methods block. */
 public final class StoreFolder {
     private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
+    private static final String STORES = "stores";
     private static final String ROWS = "rows";
     private static final String COMPLETE = "complete";
     private static final String DAMAGED = "damaged";
@@ -20,7 +22,7 @@ public final class StoreFolder {
     public StoreFolder(Disk disk, Database.Engine engine, String store) {
         this.disk = disk;
         this.engine = engine;
-        this.root = "stores/" + store;
+        this.root = STORES + "/" + store;
     }
 
     /** Where a snapshot is gathered. */
@@ -65,6 +67,18 @@ public final class StoreFolder {
         disk.rename(path(INCOMING), path(COMPLETE));
         replaceRows();
         return open();
+    }
+
+    /** Deletes the replica, whose rows must be closed. What a crash leaves of them counts as damaged. */
+    public void delete() {
+        markDamaged();
+        discardRows();
+        disk.delete(root);
+    }
+
+    /** The stores that have a folder. */
+    public static List<String> stores(Disk disk) {
+        return disk.list(STORES);
     }
 
     /** Checks an outgoing snapshot, so that damage does not spread to a healthy node. */

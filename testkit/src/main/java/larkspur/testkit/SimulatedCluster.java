@@ -21,7 +21,7 @@ import larkspur.replication.Stores;
  *
  * {@snippet :
  * Simulation simulation = new Simulation(seed);
- * SimulatedCluster cluster = new SimulatedCluster(simulation, (process, stores) -> stores.open(id, nodes, Clerk::new));
+ * SimulatedCluster cluster = new SimulatedCluster(simulation, (process, stores) -> stores.place(id, Assignment.founding(nodes), Clerk::new));
  * nodes.forEach(cluster::start);
  * simulation.runFor(Duration.ofSeconds(1));
  * cluster.losePower(0);

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import larkspur.platform.Loop;
+import larkspur.replication.Assignment;
 import larkspur.replication.Limits;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
@@ -155,7 +156,7 @@ class LeadershipTest {
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, (_, stores) -> {
             for (int shard = 0; shard < 100; shard++) {
-                stores.open(new StoreId("idle", shard), List.of(0, 1, 2), _ -> new Idler());
+                stores.place(new StoreId("idle", shard), Assignment.founding(List.of(0, 1, 2)), _ -> new Idler());
             }
         });
         List.of(0, 1, 2).forEach(cluster::start);

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.replication.Assignment;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
@@ -34,8 +35,10 @@ class LostAppendTest {
                 simulation,
                 ROOMY,
                 this::metered,
-                (process, stores) ->
-                        stores.open(new StoreId("test", 0), NODES, store -> new Writer(store, process.loop())));
+                (process, stores) -> stores.place(
+                        new StoreId("test", 0),
+                        Assignment.founding(NODES),
+                        store -> new Writer(store, process.loop())));
         NODES.forEach(cluster::start);
         simulation.runFor(Duration.ofSeconds(3));
         long usual = bytesInASecond();

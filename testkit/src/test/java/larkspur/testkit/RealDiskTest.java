@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import larkspur.platform.Loop;
+import larkspur.replication.Assignment;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
 import larkspur.replication.StoreId;
@@ -87,7 +88,7 @@ class RealDiskTest {
                 simulation.newRandom(),
                 LIMITS);
         nodes.put(node, new Node(process, disk));
-        disk.stores().open(new StoreId("real", 0), NODES, store -> {
+        disk.stores().place(new StoreId("real", 0), Assignment.founding(NODES), store -> {
             leader = node;
             return new Clerk(store, process.loop(), simulation.newRandom(), history, Duration.ofMillis(10));
         });

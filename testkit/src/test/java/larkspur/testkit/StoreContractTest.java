@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.platform.Network;
+import larkspur.replication.Assignment;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.v1.Envelope;
@@ -26,7 +27,7 @@ class StoreContractTest {
     private Store store;
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulation,
-            (_, stores) -> stores.open(new StoreId("s", 0), NODES, led -> {
+            (_, stores) -> stores.place(new StoreId("s", 0), Assignment.founding(NODES), led -> {
                 store = led;
                 return new Idler() {
                     @Override
@@ -119,11 +120,11 @@ class StoreContractTest {
 
     @Test
     void anUnknownWireVersionIsRefusedByName() {
-        Envelope message = Envelope.newBuilder().setVersion(2).build();
+        Envelope message = Envelope.newBuilder().setVersion(3).build();
         cluster.process(1).network().send(0, Network.Topic.REPLICATION, message);
         assertThatThrownBy(() -> run(10))
                 .cause()
                 .isInstanceOf(InvalidProtocolBufferException.class)
-                .hasMessage("Node 1 speaks replication version 2, but this node only 1");
+                .hasMessage("Node 1 speaks replication version 3, but this node only 2");
     }
 }

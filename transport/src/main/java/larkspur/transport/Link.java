@@ -53,6 +53,10 @@ final class Link extends ByteToMessageDecoder {
         send(Frame.encode(Frame.HELLO, hello));
     }
 
+    boolean isEstablished() {
+        return established;
+    }
+
     boolean dialled() {
         return dialled;
     }

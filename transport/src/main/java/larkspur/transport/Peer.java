@@ -23,7 +23,7 @@ final class Peer {
     final int node;
 
     private final PeerNetwork network;
-    private final InetSocketAddress address;
+
     private final List<byte[]> waiting = new ArrayList<>();
     private long waitingBytes;
     private @Nullable Link current;
@@ -32,10 +32,10 @@ final class Peer {
     private boolean dialling;
     private long nextDialNanos;
 
-    Peer(PeerNetwork network, int node, InetSocketAddress address) {
+    Peer(PeerNetwork network, int node) {
         this.network = network;
         this.node = node;
-        this.address = address;
+
         this.nextDialNanos = network.loop.nanoTime();
     }
 
@@ -96,6 +96,11 @@ final class Peer {
     private void dial() {
         if (current != null) {
             endAttempt();
+            return;
+        }
+        InetSocketAddress address = network.addressOf(node);
+        if (address == null) {
+            failedToConnect();
             return;
         }
         Sockets.connect(network.loop, address, channel -> attempt = network.open(channel, this), cause -> {

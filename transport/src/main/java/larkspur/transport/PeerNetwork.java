@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import larkspur.platform.Network;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PeerNetwork implements Network, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
-    private static final int SPARE_LINKS = 1000;
+    private static final int MOST_NODES = 10_000;
+    private static final int MOST_HANDSHAKES = 1000;
     private static final int BEATS_BETWEEN_EQUAL_WARNINGS = 240;
     private static final int MAX_DISTINCT_WARNINGS = 100;
 
@@ -33,12 +35,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private final Set<Link> links = new HashSet<>();
     private final Set<String> recentWarnings = new HashSet<>();
     private final Channel listener;
+    private final List<InetSocketAddress> listed;
+    private IntFunction<@Nullable InetSocketAddress> others = _ -> null;
     private long beats;
 
     /**
      * Listens from any thread, and returns once the port is bound.
      *
-     * @param nodes every node's peer address, by number; a host name is looked up again for each connection
+     * @param nodes the first nodes' peer addresses, by number; a host name is looked up again for each connection
      * @param fingerprint what all nodes must agree on; it is shown in the log when they don't
      * @throws java.io.UncheckedIOException if the port can't be bound
      */
@@ -52,11 +56,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
         this.loop = loop;
         this.self = self;
         this.credentials = new Credentials(self, fingerprint, secret);
-        for (int node = 0; node < nodes.size(); node++) {
-            if (node != self) {
-                peers.put(node, new Peer(this, node, nodes.get(node)));
-            }
-        }
+        this.listed = List.copyOf(nodes);
         this.listener = Sockets.listen(loop, listenOn, this::accept);
         loop.execute(this::beat);
     }
@@ -93,9 +93,21 @@ public final class PeerNetwork implements Network, AutoCloseable {
         });
     }
 
+    /** Says where the nodes that are not listed are, or null while that is unknown. Such a node can still dial this one. */
+    public void locateOthers(IntFunction<@Nullable InetSocketAddress> addresses) {
+        others = addresses;
+    }
+
+    @Nullable
+    InetSocketAddress addressOf(int node) {
+        return node < listed.size() ? listed.get(node) : others.apply(node);
+    }
+
     @Nullable
     Peer peer(int node) {
-        return peers.get(node);
+        return node < 0 || node >= MOST_NODES || node == self
+                ? null
+                : peers.computeIfAbsent(node, _ -> new Peer(this, node));
     }
 
     Link open(Channel channel, @Nullable Peer dialled) {
@@ -136,7 +148,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (links.size() < 2 * peers.size() + SPARE_LINKS) {
+        if (links.stream().filter(link -> !link.isEstablished()).count() < MOST_HANDSHAKES) {
             open(channel, null);
         } else {
             channel.close();

@@ -1,0 +1,107 @@
+package larkspur.directory;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Seat;
+import larkspur.replication.StoreId;
+
+/** One copy of the map: a seat for each node and a berth for each group. Rows are replaced, and never removed. */
+public final class Atlas {
+    private final Founding founding;
+    private final List<Seat> seats = new ArrayList<>();
+    private final Map<StoreId, Berth> berths = new LinkedHashMap<>();
+    private long version;
+
+    Atlas(Founding founding) {
+        this.founding = founding;
+        for (int node = 0; node < founding.founders().size(); node++) {
+            put(Seat.newBuilder()
+                    .setNode(node)
+                    .setProfile(founding.founders().get(node).toBuilder().addAllServices(founding.servicesOf(node)))
+                    .build());
+        }
+        founding.berths().forEach(this::put);
+    }
+
+    public long version() {
+        return version;
+    }
+
+    /** By number. */
+    public List<Seat> seats() {
+        return Collections.unmodifiableList(seats);
+    }
+
+    public Collection<Berth> berths() {
+        return Collections.unmodifiableCollection(berths.values());
+    }
+
+    public Berth berth(StoreId group) {
+        return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
+    }
+
+    /** A URL keeps its number, until its disk is declared gone. */
+    public Optional<Seat> seatAt(String url) {
+        return seats.stream()
+                .filter(seat -> seat.getState() != Seat.State.GONE
+                        && seat.getProfile().getUrl().equals(url))
+                .findFirst();
+    }
+
+    /** Empty for one who has this version or a later one. */
+    public News since(long known) {
+        News.Builder news = News.newBuilder().setSince(known).setVersion(version);
+        if (known < version) {
+            seats.stream().filter(seat -> seat.getVersion() > known).forEach(news::addSeats);
+            berths.values().stream().filter(berth -> berth.getVersion() > known).forEach(news::addBerths);
+        }
+        return news.build();
+    }
+
+    /** False if it is not news, or leaves a gap. */
+    boolean apply(News news) {
+        if (news.getVersion() <= version || news.getSince() > version) {
+            return false;
+        }
+        news.getSeatsList().forEach(this::put);
+        news.getBerthsList().forEach(this::put);
+        version = news.getVersion();
+        return true;
+    }
+
+    Founding founding() {
+        return founding;
+    }
+
+    Seat.State stateOf(int node) {
+        return seats.get(node).getState();
+    }
+
+    /** Whether the node may hold the groups of this name. */
+    boolean serves(Seat seat, String service) {
+        return !founding.serviceNodes().containsKey(service)
+                || seat.getProfile().getServicesList().contains(service);
+    }
+
+    void put(Seat seat) {
+        if (seat.getNode() == seats.size()) {
+            seats.add(seat);
+        } else {
+            seats.set(seat.getNode(), seat);
+        }
+        version = Math.max(version, seat.getVersion());
+    }
+
+    void put(Berth berth) {
+        berths.put(Berths.idOf(berth), berth);
+        version = Math.max(version, berth.getVersion());
+    }
+}

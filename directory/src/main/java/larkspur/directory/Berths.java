@@ -1,0 +1,40 @@
+package larkspur.directory;
+
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.directory.v1.Berth;
+import larkspur.replication.Assignment;
+import larkspur.replication.Memberships;
+import larkspur.replication.StoreId;
+
+/** Questions about a group's row in the map. */
+public final class Berths {
+    private Berths() {}
+
+    public static StoreId idOf(Berth berth) {
+        return new StoreId(berth.getService(), berth.getShard());
+    }
+
+    /** The nodes that vote in it, the preferred leader first, and then those that are about to. */
+    public static List<Integer> nodesOf(Berth berth) {
+        List<Integer> target = berth.getTargetList();
+        return Stream.of(
+                        target.stream().filter(berth.getRecorded().getVotersList()::contains),
+                        Memberships.members(berth.getRecorded()).stream(),
+                        target.stream())
+                .flatMap(nodes -> nodes)
+                .distinct()
+                .toList();
+    }
+
+    public static boolean isOnTarget(Berth berth) {
+        List<Integer> voters = berth.getRecorded().getVotersList();
+        return berth.getRecorded().getLearnersCount() == 0
+                && voters.size() == berth.getTargetCount()
+                && voters.containsAll(berth.getTargetList());
+    }
+
+    static Assignment assignmentOf(Berth berth) {
+        return new Assignment(berth.getTargetList(), berth.getPlan(), berth.getRecorded());
+    }
+}

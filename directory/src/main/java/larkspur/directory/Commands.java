@@ -1,0 +1,102 @@
+package larkspur.directory;
+
+import java.util.List;
+import java.util.Optional;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Profile;
+import larkspur.directory.v1.Seat;
+
+/** What each command does to the map, or why it is refused. */
+final class Commands {
+    private static final int MOST_NODES = 10_000;
+
+    /** How a command ends. */
+    sealed interface Ruling {}
+
+    /** The seat may be as it already is. */
+    record Granted(Seat seat) implements Ruling {}
+
+    record Refused(String reason) implements Ruling {}
+
+    private Commands() {}
+
+    static Ruling judge(Atlas atlas, Command command) {
+        return switch (command.getKindCase()) {
+            case JOIN -> join(atlas, command.getJoin());
+            case DRAIN -> change(atlas, command.getDrain(), Seat.State.DRAINING);
+            case RESUME -> change(atlas, command.getResume(), Seat.State.ACTIVE);
+            case DECLARE_GONE -> change(atlas, command.getDeclareGone(), Seat.State.GONE);
+            case KIND_NOT_SET -> new Refused("The directory's leader doesn't know this command. Upgrade it first.");
+        };
+    }
+
+    private static Ruling join(Atlas atlas, Profile profile) {
+        Optional<Seat> known = atlas.seatAt(profile.getUrl());
+        if (known.isPresent()) {
+            return change(atlas, known.get().getNode(), Seat.State.ACTIVE);
+        }
+        if (atlas.founding().founders().size() == 1) {
+            return new Refused("A cluster that was created with one node can't grow. Create one with three.");
+        }
+        if (atlas.seats().size() >= MOST_NODES) {
+            return new Refused("The cluster has used all of its " + MOST_NODES + " node numbers.");
+        }
+        for (String service : profile.getServicesList()) {
+            if (!atlas.founding().serviceNodes().containsKey(service)) {
+                return new Refused("The cluster was not created with nodes of its own for '" + service + "'.");
+            }
+        }
+        return new Granted(Seat.newBuilder()
+                .setNode(atlas.seats().size())
+                .setProfile(profile)
+                .build());
+    }
+
+    private static Ruling change(Atlas atlas, int node, Seat.State state) {
+        if (node < 0 || node >= atlas.seats().size()) {
+            return new Refused("There is no node " + node + ".");
+        }
+        Seat seat = atlas.seats().get(node);
+        if (seat.getState() == state) {
+            return new Granted(seat);
+        }
+        if (seat.getState() == Seat.State.GONE) {
+            return new Refused("Node " + node + " has been declared gone, which is final. Join a new node instead.");
+        }
+        for (Berth berth : atlas.berths()) {
+            if (state == Seat.State.DRAINING && !canSpare(atlas, berth, node)) {
+                return new Refused(
+                        "Without node %d there are too few active nodes for the %d copies of %s. Add a node first."
+                                .formatted(node, berth.getTargetCount(), Berths.idOf(berth)));
+            }
+            if (state == Seat.State.GONE && !keepsMajority(atlas, berth, node)) {
+                return new Refused(("Without node %d, %s could never elect a leader again."
+                                + " Start a node with an empty disk under its URL instead.")
+                        .formatted(node, Berths.idOf(berth)));
+            }
+        }
+        return new Granted(seat.toBuilder().setState(state).build());
+    }
+
+    private static boolean canSpare(Atlas atlas, Berth berth, int node) {
+        if (!berth.getTargetList().contains(node)) {
+            return true;
+        }
+        long others = atlas.seats().stream()
+                .filter(seat -> seat.getNode() != node
+                        && seat.getState() == Seat.State.ACTIVE
+                        && atlas.serves(seat, berth.getService()))
+                .limit(Founding.COPIES)
+                .count();
+        return berth.getTargetCount() > 1 && others >= berth.getTargetCount();
+    }
+
+    private static boolean keepsMajority(Atlas atlas, Berth berth, int node) {
+        List<Integer> voters = berth.getRecorded().getVotersList();
+        long left = voters.stream()
+                .filter(voter -> voter != node && atlas.stateOf(voter) != Seat.State.GONE)
+                .count();
+        return !voters.contains(node) || 2 * left > voters.size();
+    }
+}

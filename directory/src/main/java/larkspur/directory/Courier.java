@@ -1,0 +1,111 @@
+package larkspur.directory;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import larkspur.directory.v1.Briefing;
+import larkspur.directory.v1.DirectoryMessage;
+import larkspur.directory.v1.Heartbeat;
+import larkspur.directory.v1.Seat;
+import larkspur.platform.Loop;
+import larkspur.platform.Network;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one node in touch with the directory's leader, by one heartbeat at a time. While it finds no leader it tries other
+ * nodes, and whichever of two has the later map gives it to the other. So maps spread even while the directory is down.
+ */
+final class Courier {
+    static final int FORMAT = 1;
+    private static final Duration STEP = Duration.ofMillis(250);
+    private static final Duration SHORTEST_PERIOD = Duration.ofSeconds(1);
+    /** So the leader hears 200 heartbeats a second at most, however large the fleet. */
+    private static final Duration PERIOD_PER_NODE = Duration.ofMillis(5);
+
+    private final Loop loop;
+    private final Network network;
+    private final RandomGenerator random;
+    private final Atlas atlas;
+    private final Supplier<Heartbeat> heartbeats;
+    private Heartbeat lastSent = Heartbeat.getDefaultInstance();
+    private @Nullable Integer leader;
+    private boolean answered;
+    private long dueNanos;
+
+    Courier(Loop loop, Network network, RandomGenerator random, Atlas atlas, Supplier<Heartbeat> heartbeats) {
+
+        this.loop = loop;
+        this.network = network;
+        this.random = random;
+        this.atlas = atlas;
+        this.heartbeats = heartbeats;
+    }
+
+    static Duration heartbeatPeriod(Atlas atlas) {
+        Duration period = PERIOD_PER_NODE.multipliedBy(atlas.seats().size());
+        return period.compareTo(SHORTEST_PERIOD) > 0 ? period : SHORTEST_PERIOD;
+    }
+
+    void start() {
+        dueNanos = loop.nanoTime() + random.nextLong(heartbeatPeriod(atlas).toNanos());
+        loop.schedule(STEP, this::step);
+    }
+
+    /** The directory's leader, or somebody who may know of it. */
+    int contact() {
+        if (leader != null) {
+            return leader;
+        }
+        List<Integer> nodes = random.nextInt(4) > 0
+                ? Berths.nodesOf(atlas.berth(Directory.GROUP))
+                : atlas.seats().stream()
+                        .filter(seat -> seat.getState() != Seat.State.GONE)
+                        .map(Seat::getNode)
+                        .toList();
+        return nodes.get(random.nextInt(nodes.size()));
+    }
+
+    /** Call it after taking the news. A sender that is still ahead has sent less than this node lacks. */
+    void briefed(int from, long version, Briefing briefing) {
+        Integer before = leader;
+        if (briefing.hasLeader() || Integer.valueOf(from).equals(leader)) {
+            leader = briefing.hasLeader() ? briefing.getLeader() : null;
+        }
+        boolean fromLeader = briefing.hasLeader() && briefing.getLeader() == from;
+        answered |= fromLeader;
+        if (version > atlas.version() || (fromLeader && before == null)) {
+            beat(from);
+        } else if (!fromLeader && leader != null && before == null) {
+            beat(leader);
+        }
+    }
+
+    void beat(int node) {
+        lastSent = heartbeats.get();
+        send(node, DirectoryMessage.newBuilder().setHeartbeat(lastSent));
+    }
+
+    void send(int node, DirectoryMessage.Builder message) {
+        network.send(
+                node,
+                Network.Topic.DIRECTORY,
+                message.setFormat(FORMAT).setVersion(atlas.version()).build());
+    }
+
+    private void step() {
+        if (loop.nanoTime() - dueNanos >= 0) {
+            dueNanos = loop.nanoTime()
+                    + heartbeatPeriod(atlas).minus(STEP.dividedBy(2)).toNanos();
+            if (!answered) {
+                leader = null;
+            }
+            answered = false;
+            beat(contact());
+        } else if (leader != null
+                && !lastSent.getReportsList().containsAll(heartbeats.get().getReportsList())) {
+            beat(leader);
+        }
+        loop.schedule(STEP, this::step);
+    }
+}

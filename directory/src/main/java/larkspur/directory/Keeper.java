@@ -1,0 +1,207 @@
+package larkspur.directory;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Heartbeat;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Seat;
+import larkspur.platform.Loop;
+import larkspur.replication.Memberships;
+import larkspur.replication.Store;
+import larkspur.replication.StoreId;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The directory's leader, for one term. It listens to the nodes, finds which are lost, and sets each group's target. It only
+ * ever proposes: each group changes its own members, so a wrong guess here costs a copy and never an answer.
+ */
+final class Keeper implements Store.Leader {
+    private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
+    /** Time is counted in reviews, so that a pause of this node is not held against the others. */
+    private static final int REVIEWS_PER_HEARTBEAT = 4;
+
+    private static final int ABSENT_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
+    /** Nodes join and drain in batches, and one plan for the whole batch moves less. */
+    private static final int QUIET_REVIEWS = 3 * REVIEWS_PER_HEARTBEAT;
+
+    /** How it reaches the nodes. */
+    interface Audience {
+        /** Takes committed news into this node's own map. */
+        void adopt(News news);
+
+        /** Sends a node what that map has gained since a version. */
+        void brief(int node, long since);
+    }
+
+    private record Heard(long review, long version) {}
+
+    private final Loop loop;
+    private final Store store;
+    private final Ledger ledger;
+    private final Atlas atlas;
+    private final Audience audience;
+    private final Duration repairAfter;
+    private final Map<Integer, Heard> heard = new HashMap<>();
+    private final Set<Integer> shortOfDisk = new HashSet<>();
+    private final List<Runnable> verdicts = new ArrayList<>();
+    private Map<StoreId, List<Integer>> goals = Map.of();
+    private boolean planIsOld = true;
+    private long review;
+    private long seatsChangedAt;
+    private boolean current = true;
+
+    Keeper(Founding founding, Store store, Loop loop, Audience audience, Duration repairAfter) {
+        this.loop = loop;
+        this.store = store;
+        this.ledger = new Ledger(founding, store);
+        this.atlas = ledger.atlas();
+        this.audience = audience;
+        this.repairAfter = repairAfter;
+        News stored = atlas.since(0);
+        store.whenCommitted(() -> audience.adopt(stored));
+        loop.schedule(period(), this::review);
+    }
+
+    boolean isCurrent() {
+        return current;
+    }
+
+    void hear(int node, long version, Heartbeat heartbeat) {
+        if (node >= atlas.seats().size() || atlas.stateOf(node) == Seat.State.GONE) {
+            return;
+        }
+        heard.put(node, new Heard(review, version));
+        planIsOld |= heartbeat.getShortOfDisk() ? shortOfDisk.add(node) : shortOfDisk.remove(node);
+        Seat seat = atlas.seats().get(node);
+        change(seat.toBuilder()
+                .setProfile(heartbeat.getProfile())
+                .setState(seat.getState() == Seat.State.LOST ? Seat.State.ACTIVE : seat.getState())
+                .build());
+        for (Heartbeat.Report report : heartbeat.getReportsList()) {
+            Berth berth = atlas.berth(new StoreId(report.getService(), report.getShard()));
+            if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
+                ledger.put(berth.toBuilder().setRecorded(report.getCommitted()));
+            }
+        }
+    }
+
+    /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
+    void execute(Command command, Consumer<String> answer) {
+        switch (Commands.judge(atlas, command)) {
+            case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
+            case Commands.Granted(Seat seat) -> {
+                if (change(seat) && seat.getState() == Seat.State.ACTIVE) {
+                    // It has until the usual time to make itself heard.
+                    heard.put(seat.getNode(), new Heard(review - ABSENT_REVIEWS, 0));
+                }
+                verdicts.add(() -> answer.accept(""));
+            }
+        }
+    }
+
+    @Override
+    public void sealing() {
+        ledger.seal((news, concerned) -> {
+            audience.adopt(news);
+            concerned.stream().filter(this::isPresent).forEach(node -> audience.brief(node, heardOf(node).version));
+        });
+    }
+
+    @Override
+    public void deposed() {
+        current = false;
+    }
+
+    private boolean change(Seat seat) {
+        int node = seat.getNode();
+        if (node < atlas.seats().size() && atlas.seats().get(node).equals(seat)) {
+            return false;
+        }
+        LOG.info("Node {} at {} is {}", node, seat.getProfile().getUrl(), seat.getState());
+        ledger.put(seat.toBuilder());
+        planIsOld = true;
+        seatsChangedAt = review;
+        return true;
+    }
+
+    private void review() {
+        if (!current) {
+            return;
+        }
+        review++;
+        callTheRoll();
+        if (planIsOld) {
+            planIsOld = false;
+            goals = Planner.goals(atlas, shortOfDisk);
+            List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
+        }
+        new Mover(atlas, this::isPresent)
+                .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
+                .forEach((group, target) -> aim(atlas.berth(group), target));
+        if (!verdicts.isEmpty()) {
+            // The tick's news is queued when it is sealed, behind this task. So the answers wait for one more round.
+            List<Runnable> due = List.copyOf(verdicts);
+            store.whenCommitted(() -> store.whenConfirmed(() -> due.forEach(Runnable::run)));
+            verdicts.clear();
+        }
+        loop.schedule(period(), this::review);
+    }
+
+    private void aim(Berth berth, List<Integer> target) {
+        Berth.Builder next = berth.toBuilder().setUnfinished(!target.equals(goals.get(Berths.idOf(berth))));
+        if (!target.equals(berth.getTargetList())) {
+            LOG.info("Moving {} from nodes {} to {}", Berths.idOf(berth), berth.getTargetList(), target);
+            next.clearTarget().addAllTarget(target).setPlan(ledger.nextVersion());
+        }
+        if (!next.build().equals(berth)) {
+            ledger.put(next);
+        }
+    }
+
+    private void callTheRoll() {
+        List<Seat> expected = atlas.seats().stream()
+                .filter(seat -> seat.getState() == Seat.State.ACTIVE || seat.getState() == Seat.State.LOST)
+                .toList();
+        List<Seat> absent =
+                expected.stream().filter(seat -> !isPresent(seat.getNode())).toList();
+        long lostAfter = Math.max(ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT, repairAfter.dividedBy(period()));
+        // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
+        boolean believable = 2 * countActive(absent) <= countActive(expected);
+        for (Seat seat : absent) {
+            if (believable && review - heardOf(seat.getNode()).review > lostAfter) {
+                change(seat.toBuilder().setState(Seat.State.LOST).build());
+            }
+            // A founder with an empty disk may know of no node that is still here.
+            if (review > ABSENT_REVIEWS && (review + seat.getNode()) % ABSENT_REVIEWS == 0) {
+                audience.brief(seat.getNode(), Long.MAX_VALUE);
+            }
+        }
+    }
+
+    private static long countActive(List<Seat> seats) {
+        return seats.stream()
+                .filter(seat -> seat.getState() == Seat.State.ACTIVE)
+                .count();
+    }
+
+    private boolean isPresent(int node) {
+        return heard.containsKey(node) && review - heardOf(node).review < ABSENT_REVIEWS;
+    }
+
+    private Heard heardOf(int node) {
+        return heard.getOrDefault(node, new Heard(0, 0));
+    }
+
+    private Duration period() {
+        return Courier.heartbeatPeriod(atlas).dividedBy(REVIEWS_PER_HEARTBEAT);
+    }
+}

@@ -1,0 +1,124 @@
+package larkspur.directory;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Seat;
+import larkspur.replication.StoreId;
+
+/** One round of steps toward the goals: repairs first, one replica of a group at a time, and only a few for each node. */
+final class Mover {
+    /** The second keeps a node's link busy while the first changes members. */
+    private static final int MOST_COPIES_AT_ONCE = 2;
+
+    private final Atlas atlas;
+    private final Predicate<Integer> present;
+    private final Map<Integer, Integer> sending = new HashMap<>();
+    private final Map<Integer, Integer> receiving = new HashMap<>();
+    private final Set<Integer> newLeaders = new HashSet<>();
+
+    /** @param present the node has been heard from lately */
+    Mover(Atlas atlas, Predicate<Integer> present) {
+        this.atlas = atlas;
+        this.present = present;
+    }
+
+    /** The groups whose target should change now, and to what. */
+    Map<StoreId, List<Integer>> steps(Map<StoreId, List<Integer>> goals, boolean onlyRepairs) {
+        List<Berth> waiting = new ArrayList<>();
+        for (Berth berth : atlas.berths()) {
+            boolean settled = Berths.isOnTarget(berth);
+            if (!settled) {
+                count(berth, berth.getTargetList());
+            }
+            if (berth.getUnfinished() && (needsRepair(berth) || (settled && !onlyRepairs))) {
+                waiting.add(berth);
+            }
+        }
+        waiting.sort(Comparator.comparing(berth -> !needsRepair(berth)));
+        Map<StoreId, List<Integer>> steps = new LinkedHashMap<>();
+        for (Berth berth : waiting) {
+            List<Integer> next = step(berth, goals.getOrDefault(Berths.idOf(berth), berth.getTargetList()));
+            if (mayStart(berth, next)) {
+                count(berth, next);
+                steps.put(Berths.idOf(berth), next);
+            }
+        }
+        return steps;
+    }
+
+    /** Or its target has become pointless, and may never be reached. */
+    private boolean needsRepair(Berth berth) {
+        return berth.getTargetList().stream()
+                .anyMatch(node -> isDead(node)
+                        || (atlas.stateOf(node) == Seat.State.DRAINING
+                                && !berth.getRecorded().getVotersList().contains(node)));
+    }
+
+    private boolean isDead(int node) {
+        return atlas.stateOf(node) == Seat.State.LOST || atlas.stateOf(node) == Seat.State.GONE;
+    }
+
+    /** Replaces one node: a dead one first and the leader last, and by one of its own zone if it can. */
+    private List<Integer> step(Berth berth, List<Integer> goal) {
+        List<Integer> now = berth.getTargetList();
+        List<Integer> voters = berth.getRecorded().getVotersList();
+        List<Integer> leaving = now.reversed().stream()
+                .filter(node -> !goal.contains(node))
+                .sorted(Comparator.comparing(node -> !isDead(node) && voters.contains(node)))
+                .toList();
+        List<Integer> coming = goal.stream().filter(node -> !now.contains(node)).toList();
+        if (leaving.isEmpty() || coming.size() < 2) {
+            return goal;
+        }
+        Integer out = leaving.getFirst();
+        Integer in = coming.stream()
+                .filter(node -> zoneOf(node).equals(zoneOf(out)))
+                .findFirst()
+                .orElse(coming.getFirst());
+        List<Integer> next = new ArrayList<>(now);
+        next.remove(/* element */ out);
+        next.add(in);
+        return next;
+    }
+
+    private String zoneOf(int node) {
+        return atlas.seats().get(node).getProfile().getZone();
+    }
+
+    private boolean mayStart(Berth berth, List<Integer> next) {
+        List<Integer> coming = next.stream()
+                .filter(node -> !berth.getTargetList().contains(node))
+                .toList();
+        if (coming.isEmpty()) {
+            return next.getFirst() == berth.getTarget(0) || newLeaders.add(next.getFirst());
+        }
+        return sending.getOrDefault(source(berth), 0) < MOST_COPIES_AT_ONCE
+                && coming.stream()
+                        .allMatch(node -> present.test(node) && receiving.getOrDefault(node, 0) < MOST_COPIES_AT_ONCE);
+    }
+
+    /** A move that can't go on, for want of a majority or of its receiver, takes no turn from the others. */
+    private void count(Berth berth, List<Integer> target) {
+        List<Integer> voters = berth.getRecorded().getVotersList();
+        if (2 * voters.stream().filter(present).count() > voters.size()) {
+            target.stream()
+                    .filter(node -> !voters.contains(node) && present.test(node))
+                    .forEach(node -> {
+                        sending.merge(source(berth), 1, Integer::sum);
+                        receiving.merge(node, 1, Integer::sum);
+                    });
+        }
+    }
+
+    private int source(Berth berth) {
+        return Berths.nodesOf(berth).stream().filter(present).findFirst().orElse(berth.getTarget(0));
+    }
+}

@@ -1,0 +1,156 @@
+package larkspur.directory;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spreads one service's replicas over its nodes, moving as few as it can. Zones come first, then an even count. Among equals
+ * it takes the node that already shares most with the group's others, because each further peer costs a packet every tick.
+ */
+final class ReplicaSpread {
+    /** A node that may hold replicas. */
+    static final class Host {
+        private final int node;
+        private final String zone;
+        private final boolean takesMore;
+        private final Map<Host, Integer> shared = new HashMap<>();
+        private int load;
+
+        /** @param zone empty for a zone of its own */
+        Host(int node, String zone, boolean takesMore) {
+            this.node = node;
+            this.zone = zone;
+            this.takesMore = takesMore;
+        }
+    }
+
+    private final List<Host> hosts;
+    private final List<List<Host>> groups = new ArrayList<>();
+    private final int least;
+    private final int most;
+
+    private ReplicaSpread(List<List<Integer>> current, List<Host> hosts) {
+        this.hosts = hosts;
+        Map<Integer, Host> byNode = new HashMap<>();
+        hosts.forEach(host -> byNode.put(host.node, host));
+        for (List<Integer> nodes : current) {
+            List<Host> group = new ArrayList<>();
+            nodes.stream().map(byNode::get).filter(Objects::nonNull).forEach(host -> add(group, host));
+            groups.add(group);
+        }
+        int replicas = current.size() * Founding.COPIES;
+        least = replicas / Math.max(1, hosts.size());
+        most = Math.ceilDiv(replicas, Math.max(1, hosts.size()));
+    }
+
+    /** Each group's hosts, those that stay in their old order first. A group is short if there are too few. */
+    static List<List<Integer>> plan(List<List<Integer>> current, List<Host> hosts) {
+        ReplicaSpread spread = new ReplicaSpread(current, hosts);
+        spread.groups.forEach(spread::fill);
+        spread.groups.forEach(spread::separateZones);
+        spread.shift(spread.most, (_, to) -> to.load < spread.most);
+        boolean moved;
+        do {
+            int lightest = hosts.stream().mapToInt(host -> host.load).min().orElse(0);
+            moved = spread.shift(lightest + 1, (from, to) -> from.load - to.load > 1);
+        } while (moved);
+        return spread.groups.stream()
+                .map(group -> group.stream().map(host -> host.node).toList())
+                .toList();
+    }
+
+    private void fill(List<Host> group) {
+        while (group.size() < Founding.COPIES) {
+            Host best = best(group, null, (_, _) -> true);
+            if (best == null) {
+                return;
+            }
+            add(group, best);
+        }
+    }
+
+    private void separateZones(List<Host> group) {
+        for (Host from : List.copyOf(group).reversed()) {
+            int crowd = crowding(group, from, from);
+            if (crowd > 0) {
+                replace(group, from, (_, to) -> crowding(group, from, to) < crowd);
+            }
+        }
+    }
+
+    /** Moves replicas off the hosts that hold more than so many. Whole groups go together, which keeps trios. */
+    private boolean shift(int above, BiPredicate<Host, Host> worthwhile) {
+        boolean moved = false;
+        for (List<Host> group : groups.reversed()) {
+            for (Host from : List.copyOf(group).reversed()) {
+                if (from.load > above) {
+                    int crowd = crowding(group, from, from);
+                    moved |= replace(group, from, worthwhile.and((_, to) -> crowding(group, from, to) <= crowd));
+                }
+            }
+        }
+        return moved;
+    }
+
+    private boolean replace(List<Host> group, Host from, BiPredicate<Host, Host> allowed) {
+        Host to = best(group, from, allowed);
+        if (to != null) {
+            group.remove(from);
+            count(group, from, -1);
+            add(group, to);
+        }
+        return to != null;
+    }
+
+    private @Nullable Host best(List<Host> group, @Nullable Host from, BiPredicate<Host, Host> allowed) {
+        Host best = null;
+        long bestCost = Long.MAX_VALUE;
+        for (Host host : hosts) {
+            if (host.takesMore && allowed.test(from == null ? host : from, host) && !group.contains(host)) {
+                long cost = cost(group, from, host);
+                if (cost < bestCost) {
+                    best = host;
+                    bestCost = cost;
+                }
+            }
+        }
+        return best;
+    }
+
+    /** Four criteria in one number, the weightiest first. The last fills one host before starting on the next. */
+    private long cost(List<Host> group, @Nullable Host from, Host host) {
+        int shared = 0;
+        for (Host other : group) {
+            shared += other.equals(from) ? 0 : other.shared.getOrDefault(host, 0);
+        }
+        long fullness = host.load < least ? 0 : host.load;
+        return ((long) crowding(group, from, host) << 60) + (fullness << 40) - ((long) shared << 20) - host.load;
+    }
+
+    /** How many of the group, the one that leaves aside, are in the host's zone. */
+    private static int crowding(List<Host> group, @Nullable Host leaving, Host host) {
+        int count = 0;
+        for (Host other : group) {
+            count += !other.equals(leaving) && !host.zone.isEmpty() && other.zone.equals(host.zone) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private static void add(List<Host> group, Host host) {
+        count(group, host, 1);
+        group.add(host);
+    }
+
+    private static void count(List<Host> others, Host host, int change) {
+        host.load += change;
+        for (Host other : others) {
+            other.shared.merge(host, change, Integer::sum);
+            host.shared.merge(other, change, Integer::sum);
+        }
+    }
+}

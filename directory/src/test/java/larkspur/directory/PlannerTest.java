@@ -1,0 +1,186 @@
+package larkspur.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Profile;
+import larkspur.directory.v1.Seat;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static Atlas founded(int nodes, int shards) {
+        return new Atlas(new Founding(
+                Collections.nCopies(nodes, Profile.getDefaultInstance()), shards, List.of("orders"), Map.of()));
+    }
+
+    private static void seat(Atlas atlas, int from, int to, Seat.State state, IntFunction<String> zone) {
+        for (int node = from; node < to; node++) {
+            atlas.put(Seat.newBuilder()
+                    .setNode(node)
+                    .setState(state)
+                    .setProfile(Profile.newBuilder().setZone(zone.apply(node)))
+                    .build());
+        }
+    }
+
+    /** Moves everything to its goal, and returns how many replicas that copied. */
+    private static long settle(Atlas atlas) {
+        long copies = 0;
+        for (var goal : Planner.goals(atlas, Set.of()).entrySet()) {
+            Berth berth = atlas.berth(goal.getKey());
+            if (!goal.getKey().equals(Directory.GROUP)) {
+                copies += goal.getValue().stream()
+                        .filter(node -> !berth.getTargetList().contains(node))
+                        .count();
+            }
+            atlas.put(berth.toBuilder()
+                    .clearTarget()
+                    .addAllTarget(goal.getValue())
+                    .build());
+        }
+        return copies;
+    }
+
+    private static List<List<Integer>> targets(Atlas atlas) {
+        return atlas.berths().stream()
+                .filter(berth -> berth.getService().equals("orders"))
+                .map(Berth::getTargetList)
+                .toList();
+    }
+
+    private static void assertEven(Atlas atlas) {
+        var active = atlas.seats().stream()
+                .filter(seat -> seat.getState() == Seat.State.ACTIVE)
+                .map(Seat::getNode)
+                .toList();
+        var replicas = active.stream()
+                .mapToLong(node -> targets(atlas).stream()
+                        .filter(nodes -> nodes.contains(node))
+                        .count())
+                .summaryStatistics();
+        var leaders = active.stream()
+                .mapToLong(node -> targets(atlas).stream()
+                        .filter(nodes -> nodes.getFirst().equals(node))
+                        .count())
+                .summaryStatistics();
+        assertThat(replicas.getMax() - replicas.getMin()).isLessThanOrEqualTo(1);
+        assertThat(leaders.getMax() - leaders.getMin()).isLessThanOrEqualTo(1);
+        assertThat(targets(atlas))
+                .allSatisfy(nodes ->
+                        assertThat(nodes).hasSize(3).doesNotHaveDuplicates().isSubsetOf(active));
+    }
+
+    private static int mostPeers(Atlas atlas) {
+        Map<Integer, Set<Integer>> peers = new HashMap<>();
+        targets(atlas)
+                .forEach(nodes -> nodes.forEach(node ->
+                        peers.computeIfAbsent(node, _ -> new HashSet<>()).addAll(nodes)));
+        return peers.values().stream().mapToInt(Set::size).max().orElseThrow() - 1;
+    }
+
+    @Test
+    void theFoundingMapIsPartOfTheStoredFormat() {
+        assertThat(targets(founded(3, 6)).toString())
+                .isEqualTo("[[0, 1, 2], [0, 2, 1], [1, 2, 0], [1, 0, 2], [2, 0, 1], [2, 1, 0]]");
+        assertThat(targets(founded(7, 7)).toString())
+                .isEqualTo("[[0, 1, 2], [1, 2, 0], [2, 0, 1], [3, 4, 5], [4, 5, 6], [5, 6, 3], [6, 3, 4]]");
+    }
+
+    @Test
+    void anEvenClusterIsLeftAlone() {
+        for (int nodes : List.of(1, 2, 3, 6, 12, 24)) {
+            Atlas atlas = founded(nodes, 24);
+            var before = targets(atlas);
+            settle(atlas);
+            assertThat(targets(atlas)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void growingCopiesOnlyWhatTheNewNodesHoldAndKeepsTrios() {
+        Atlas atlas = founded(3, 24);
+        seat(atlas, 3, 12, Seat.State.ACTIVE, _ -> "");
+        assertThat(settle(atlas)).isEqualTo(9 * 6);
+        assertEven(atlas);
+        assertThat(mostPeers(atlas)).isEqualTo(2);
+    }
+
+    @Test
+    void aRepairCopiesOnlyWhatWasLost() {
+        Atlas atlas = founded(12, 24);
+        seat(atlas, 4, 5, Seat.State.LOST, _ -> "");
+        assertThat(settle(atlas)).isEqualTo(6);
+        assertEven(atlas);
+    }
+
+    @Test
+    void withNowhereToGoALostNodeKeepsItsPlaceAndAGoneOneDoesNot() {
+        Atlas atlas = founded(3, 24);
+        seat(atlas, 0, 1, Seat.State.LOST, _ -> "");
+        settle(atlas);
+        assertThat(targets(atlas))
+                .allSatisfy(nodes -> assertThat(nodes).hasSize(3).endsWith(0));
+        seat(atlas, 0, 1, Seat.State.GONE, _ -> "");
+        settle(atlas);
+        assertThat(targets(atlas)).allSatisfy(nodes -> assertThat(nodes).containsExactlyInAnyOrder(1, 2));
+    }
+
+    @Test
+    void aNodeThatIsShortOfDiskIsGivenNothing() {
+        Atlas atlas = founded(3, 24);
+        seat(atlas, 3, 5, Seat.State.ACTIVE, _ -> "");
+        assertThat(Planner.goals(atlas, Set.of(3)).values())
+                .noneMatch(nodes -> nodes.contains(3))
+                .anyMatch(nodes -> nodes.contains(4));
+    }
+
+    @Test
+    void replicasTakeDifferentZonesAndShareOneOnlyWhileTheThirdIsLost() {
+        Atlas atlas = founded(12, 24);
+        IntFunction<String> zone = node -> "zone" + node / 4;
+        Runnable distinct = () -> assertThat(targets(atlas))
+                .allSatisfy(nodes -> assertThat(nodes.stream().map(zone::apply)).doesNotHaveDuplicates());
+        seat(atlas, 0, 12, Seat.State.ACTIVE, zone);
+        settle(atlas);
+        assertEven(atlas);
+        distinct.run();
+
+        seat(atlas, 0, 4, Seat.State.LOST, zone);
+        assertThat(settle(atlas)).isBetween(24L, 26L);
+        assertEven(atlas);
+
+        seat(atlas, 0, 4, Seat.State.ACTIVE, zone);
+        settle(atlas);
+        assertEven(atlas);
+        distinct.run();
+    }
+
+    @Test
+    void anyRunOfJoinsAndDrainsEndsEvenAndAtRest() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int run = 0; run < 100; run++) {
+            Atlas atlas = founded(random.nextInt(3, 9), 24);
+            for (int change = 0; change < 6; change++) {
+                int size = atlas.seats().size();
+                seat(atlas, size, size + random.nextInt(4), Seat.State.ACTIVE, _ -> "");
+                IntStream.range(3, size)
+                        .filter(_ -> random.nextInt(5) == 0)
+                        .forEach(node -> seat(atlas, node, node + 1, Seat.State.DRAINING, _ -> ""));
+                settle(atlas);
+                assertEven(atlas);
+                var settled = targets(atlas);
+                settle(atlas);
+                assertThat(targets(atlas)).isEqualTo(settled);
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+package larkspur.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Profile;
+import larkspur.replication.Store;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedProcess;
+import larkspur.testkit.Simulation;
+
+/** A simulated cluster with a real directory, whose groups each count, and check that no count that committed is lost. */
+final class Town {
+    static final int SHARDS = 6;
+    static final Duration REPAIR_AFTER = Duration.ofSeconds(10);
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final ByteString COUNT = ByteString.copyFromUtf8("count");
+
+    final Simulation simulation;
+    final SimulatedCluster cluster;
+    private final Founding founding;
+    private final Map<Integer, Directory> directories = new TreeMap<>();
+    private final Map<StoreId, Long> committed = new HashMap<>();
+
+    Town(long seed, int founders) {
+        simulation = new Simulation(seed);
+        founding = new Founding(
+                IntStream.range(0, founders).mapToObj(Town::profile).toList(), SHARDS, List.of("count"), Map.of());
+        cluster = new SimulatedCluster(simulation, this::boot);
+        IntStream.range(0, founders).forEach(cluster::start);
+        awaitCounting();
+    }
+
+    static Profile profile(int node) {
+        return Profile.newBuilder().setUrl("node" + node).build();
+    }
+
+    private void boot(SimulatedProcess process, Stores stores) {
+        int node = process.node();
+        Directory directory = new Directory(
+                founding,
+                new Resident(
+                        node,
+                        profile(node),
+                        process.loop(),
+                        process.network(),
+                        simulation.newRandom(),
+                        cluster.disk(node),
+                        () -> false,
+                        REPAIR_AFTER),
+                stores);
+        directories.put(node, directory);
+        directory.start((group, store) -> new Counter(group, store, process));
+    }
+
+    Directory.Outcome submit(int via, Command.Builder command) {
+        List<Directory.Outcome> outcomes = new ArrayList<>();
+        directories.get(via).submit(command, outcomes::add);
+        simulation.runUntil(() -> !outcomes.isEmpty(), PATIENCE);
+        return outcomes.getFirst();
+    }
+
+    void join(int via, int node) {
+        assertThat(submit(via, Command.newBuilder().setJoin(profile(node)))).isEqualTo(new Directory.Done());
+        assertThat(atlas(via).seatAt("node" + node).orElseThrow().getNode()).isEqualTo(node);
+        MapFile.save(cluster.disk(node), atlas(via).since(0));
+        cluster.start(node);
+    }
+
+    void destroy(int node) {
+        cluster.kill(node);
+        cluster.disk(node).wipe();
+    }
+
+    Atlas atlas(int node) {
+        return directories.get(node).atlas();
+    }
+
+    void run(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    /** Waits until every group has all its copies on exactly these nodes, which hold nothing else, and is led as planned. */
+    void awaitSettledOn(Integer... nodes) {
+        List<Integer> hosts = List.of(nodes);
+        simulation.runUntil(() -> hosts.stream().allMatch(node -> holdsWhatItShould(node, hosts)), PATIENCE);
+        awaitCounting();
+    }
+
+    private boolean holdsWhatItShould(int node, List<Integer> hosts) {
+        var berths = atlas(node).berths();
+        var replicas = cluster.stores(node).status();
+        return berths.stream()
+                        .allMatch(berth -> Berths.isOnTarget(berth)
+                                && !berth.getUnfinished()
+                                && hosts.containsAll(berth.getTargetList()))
+                && !replicas.isEmpty()
+                && replicas.size()
+                        == berths.stream()
+                                .map(Berth::getTargetList)
+                                .filter(target -> target.contains(node))
+                                .count()
+                && replicas.stream()
+                        .allMatch(replica -> replica.ready()
+                                && replica.leadership() != null
+                                && replica.leadership().node()
+                                        == atlas(node).berth(replica.id()).getTarget(0));
+    }
+
+    Duration awaitCounting() {
+        Map<StoreId, Long> before = Map.copyOf(committed);
+        return simulation.runUntil(
+                () -> committed.size() == SHARDS
+                        && committed.keySet().stream()
+                                .allMatch(group -> committed.get(group) > before.getOrDefault(group, 0L) + 1),
+                PATIENCE);
+    }
+
+    private final class Counter implements Store.Leader {
+        private final StoreId group;
+        private final Store store;
+        private final SimulatedProcess process;
+        private boolean deposed;
+
+        Counter(StoreId group, Store store, SimulatedProcess process) {
+            this.group = group;
+            this.store = store;
+            this.process = process;
+            process.loop().execute(this::count);
+        }
+
+        private void count() {
+            if (!deposed) {
+                ByteString stored = store.get(COUNT);
+                long next = 1 + (stored == null ? 0 : Long.parseLong(stored.toStringUtf8()));
+                long before = committed.getOrDefault(group, 0L);
+                store.put(COUNT, ByteString.copyFromUtf8(Long.toString(next)));
+                store.whenCommitted(() -> {
+                    assertThat(next).as("the count of %s", group).isGreaterThan(before);
+                    committed.merge(group, next, Math::max);
+                });
+                process.loop().schedule(Duration.ofMillis(40), this::count);
+            }
+        }
+
+        @Override
+        public void sealing() {}
+
+        @Override
+        public void deposed() {
+            deposed = true;
+        }
+    }
+}

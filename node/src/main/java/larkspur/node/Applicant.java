@@ -1,0 +1,115 @@
+package larkspur.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import larkspur.directory.v1.Profile;
+import larkspur.node.v1.Application;
+import larkspur.node.v1.Welcome;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A node that joins. At each start it asks a member for its number, the settings and the map. It keeps the answer, encrypted, so
+ * that it can also start when no member does.
+ */
+record Applicant(List<URI> members, Profile profile, Path dataDir, String secret) {
+    private static final Logger LOG = LoggerFactory.getLogger(Applicant.class);
+    private static final String FILE = "welcome";
+    private static final Duration CONNECTING = Duration.ofSeconds(2);
+    private static final Duration DECIDING = Duration.ofSeconds(15);
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+    private static final int ROUNDS = 60;
+
+    Welcome enter() throws IOException, InterruptedException {
+        Path file = dataDir.resolve(FILE);
+        Optional<Welcome> stored = Files.exists(file) ? open(Files.readAllBytes(file)) : Optional.empty();
+        Application.Builder application = Application.newBuilder().setProfile(profile);
+        stored.ifPresent(welcome -> application.setNode(welcome.getNode()));
+        String trouble = "";
+        try (HttpClient client = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .connectTimeout(CONNECTING)
+                .build()) {
+            for (int round = 0; round < ROUNDS; round++) {
+                for (URI member : members) {
+                    HttpResponse<byte[]> response;
+                    try {
+                        response = ask(client, member, application.build());
+                    } catch (IOException e) {
+                        trouble = member + " did not answer (" + e + ")";
+                        continue;
+                    }
+                    Optional<Welcome> welcome = open(response.body());
+                    if (welcome.isPresent()) {
+                        return welcome.get();
+                    }
+                    trouble = member + " says: " + describe(response);
+                    if (response.statusCode() < 500) {
+                        throw new IOException("Can't join. " + trouble);
+                    }
+                }
+                if (stored.isPresent()) {
+                    LOG.warn("Starting with the settings of the last start, as {}", trouble);
+                    return stored.get();
+                }
+                if (round == 0) {
+                    LOG.warn("Waiting to join. {}", trouble);
+                }
+                Thread.sleep(PAUSE);
+            }
+        }
+        throw new IOException("Can't join. " + trouble);
+    }
+
+    /** Call it once the data folder is known to be this cluster's. */
+    void remember(Welcome welcome) throws IOException {
+        LayoutFile.replace(dataDir.resolve(FILE), Seal.ofWelcomes(secret).close(welcome.toByteArray()));
+    }
+
+    /** A member of a later version may know more settings. */
+    static ClusterSettings settingsOf(Welcome welcome) {
+        return JsonMapper.shared()
+                .readerFor(ClusterSettings.class)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .readValue(welcome.getSettings());
+    }
+
+    @Override
+    public String toString() {
+        return profile.getUrl();
+    }
+
+    private HttpResponse<byte[]> ask(HttpClient client, URI member, Application application)
+            throws IOException, InterruptedException {
+        return client.send(
+                HttpRequest.newBuilder(member.resolve(Reception.PATH))
+                        .timeout(application.hasNode() ? CONNECTING : DECIDING)
+                        .POST(HttpRequest.BodyPublishers.ofByteArray(
+                                Seal.ofApplications(secret).close(application.toByteArray())))
+                        .build(),
+                HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    private Optional<Welcome> open(byte[] sealed) throws IOException {
+        Optional<byte[]> plain = Seal.ofWelcomes(secret).open(sealed);
+        return plain.isEmpty() ? Optional.empty() : Optional.of(Welcome.parseFrom(plain.get()));
+    }
+
+    private static String describe(HttpResponse<byte[]> response) {
+        return List.of(403, 409, 503).contains(response.statusCode())
+                ? new String(response.body(), UTF_8).lines().findFirst().orElse("")
+                : "status " + response.statusCode() + ". It may not be a Larkspur node.";
+    }
+}

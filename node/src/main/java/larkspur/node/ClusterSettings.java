@@ -1,0 +1,110 @@
+package larkspur.node;
+
+import static larkspur.node.Checks.require;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.directory.Founding;
+import larkspur.directory.v1.Profile;
+import larkspur.platform.Buckets;
+
+/**
+ * What all nodes of a cluster are told alike. Founders have it from their options, and pass it to those that join as JSON: add
+ * components, and never rename one.
+ *
+ * @param nodes each founder's API, by number
+ * @param peers where the founders are reached by other nodes, as HOST:PORT
+ * @param serviceNodes confines a service to these founders, and to nodes that join for it
+ * @param backlogLimit unsettled orders in the whole cluster
+ * @param keyWindow how long a client's idempotency key is remembered
+ * @param callTimeout how long a call to a provider may take before its outcome counts as unknown
+ * @param repairAfter how long a node may be silent before its replicas are rebuilt elsewhere
+ */
+public record ClusterSettings(
+        List<URI> nodes,
+        List<String> peers,
+        int shards,
+        Map<String, List<Integer>> serviceNodes,
+        List<URI> paymentUrls,
+        List<URI> warehouseUrls,
+        String storefrontKey,
+        String operatorKey,
+        long backlogLimit,
+        Duration retryBudget,
+        Duration keyWindow,
+        Duration callTimeout,
+        Duration repairAfter) {
+
+    /** Enough for 24 nodes, and even on 3, 4, 6, 8 and 12. */
+    public static final int DEFAULT_SHARDS = 24;
+
+    static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
+
+    public ClusterSettings {
+        nodes = List.copyOf(nodes);
+        peers = List.copyOf(peers);
+        serviceNodes = serviceNodes.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, entry -> List.copyOf(entry.getValue())));
+
+        require(!nodes.isEmpty(), "--nodes must name at least one node");
+        nodes.forEach(url -> Checks.requireNodeUrl("--nodes", url));
+        peers.forEach(peer -> Checks.address("--peers", peer));
+        require(
+                peers.size() == nodes.size(),
+                "--peers names %d nodes but --nodes names %d",
+                peers.size(),
+                nodes.size());
+        Checks.requireDistinct(
+                "--nodes and --peers name",
+                Stream.concat(nodes.stream().map(url -> url.getHost() + ":" + url.getPort()), peers.stream())
+                        .toList());
+        require(shards >= 1 && shards <= Buckets.COUNT, "--shards must be 1 to %d, not %d", Buckets.COUNT, shards);
+        for (var entry : serviceNodes.entrySet()) {
+            requirePlacement(entry.getKey(), entry.getValue(), nodes.size());
+        }
+        requireRegions("--payment-url", paymentUrls);
+        requireRegions("--warehouse-url", warehouseUrls);
+        Checks.requireSecret("--storefront-key", storefrontKey);
+        Checks.requireSecret("--operator-key", operatorKey);
+        require(backlogLimit >= shards, "--backlog-limit must be at least %d, one order for each shard", shards);
+        require(retryBudget.isPositive(), "--retry-budget must be more than zero");
+        require(keyWindow.isPositive(), "--key-window must be more than zero");
+        require(callTimeout.isPositive(), "--call-timeout must be more than zero");
+        require(repairAfter.isPositive(), "--repair-after must be more than zero");
+    }
+
+    Founding founding() {
+        List<Profile> founders = IntStream.range(0, nodes.size())
+                .mapToObj(node -> Profile.newBuilder()
+                        .setUrl(NodeSettings.nameOf(nodes.get(node)))
+                        .setPeer(peers.get(node))
+                        .build())
+                .toList();
+        List<String> shared = serviceNodes.keySet().containsAll(SERVICES) ? List.of() : List.of(MapPlacement.SHARED);
+        return new Founding(founders, shards, shared, serviceNodes);
+    }
+
+    /** Leaves the secrets out, so that settings can be logged. */
+    @Override
+    public String toString() {
+        return "%d founders, %d shards, payment at %s, warehouse at %s, backlog limit %d, retry budget %s"
+                .formatted(nodes.size(), shards, paymentUrls, warehouseUrls, backlogLimit, retryBudget);
+    }
+
+    private static void requirePlacement(String service, List<Integer> numbers, int nodeCount) {
+        require(SERVICES.contains(service), "--service-nodes: '%s' is not one of %s", service, SERVICES);
+        require(!numbers.isEmpty(), "--service-nodes gives %s no node", service);
+        numbers.forEach(number -> Checks.requireNodeNumber("--service-nodes", number, nodeCount));
+        Checks.requireDistinct("--service-nodes gives " + service + " node", numbers);
+    }
+
+    private static void requireRegions(String option, List<URI> urls) {
+        require(!urls.isEmpty(), "%s must name at least one URL", option);
+        urls.forEach(url -> Checks.requireHttp(option, url));
+    }
+}

@@ -1,0 +1,51 @@
+package larkspur.node;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.directory.Atlas;
+import larkspur.directory.Berths;
+import larkspur.replication.StoreId;
+import larkspur.saga.Placement;
+
+/** Where the stores are, by this node's map. A shard's services share one group, except those with nodes of their own. */
+final class MapPlacement implements Placement {
+    static final String SHARED = "orders";
+
+    private final ClusterSettings settings;
+    private final Atlas atlas;
+    private final Map<StoreId, List<Integer>> nodes = new HashMap<>();
+    private long version;
+
+    MapPlacement(ClusterSettings settings, Atlas atlas) {
+        this.settings = settings;
+        this.atlas = atlas;
+    }
+
+    @Override
+    public int shards() {
+        return settings.shards();
+    }
+
+    @Override
+    public StoreId groupOf(StoreId store) {
+        return settings.serviceNodes().containsKey(store.service()) ? store : new StoreId(SHARED, store.shard());
+    }
+
+    @Override
+    public List<Integer> nodesOf(StoreId group) {
+        if (version != atlas.version()) {
+            version = atlas.version();
+            nodes.clear();
+        }
+        return nodes.computeIfAbsent(group, id -> Berths.nodesOf(atlas.berth(id)));
+    }
+
+    /** The nodes that hold any of a shard's stores. */
+    List<Integer> nodesOfShard(int shard) {
+        return ClusterSettings.SERVICES.stream()
+                .flatMap(service -> nodesOf(groupOf(new StoreId(service, shard))).stream())
+                .distinct()
+                .toList();
+    }
+}

@@ -1,0 +1,92 @@
+package larkspur.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Optional;
+import larkspur.directory.Directory;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Seat;
+import larkspur.node.v1.Application;
+import larkspur.node.v1.Welcome;
+import larkspur.transport.Exchange;
+import larkspur.transport.HttpHandler;
+import larkspur.transport.HttpResponse;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Takes in nodes that join, on the API's port, and leaves every other request to the API. */
+record Reception(NodeSettings settings, Directory directory, HttpHandler api) implements HttpHandler {
+    static final String PATH = "/internal/join";
+
+    @Override
+    public void handle(Exchange exchange) {
+        if (!exchange.request().path().equals(PATH)) {
+            api.handle(exchange);
+            return;
+        }
+        Optional<byte[]> opened = Seal.ofApplications(settings.clusterSecret())
+                .open(exchange.request().body());
+        if (opened.isEmpty()) {
+            exchange.respond(text(403, "This cluster has another --cluster-secret."));
+            return;
+        }
+        try {
+            admit(exchange, Application.parseFrom(opened.get()));
+        } catch (InvalidProtocolBufferException e) {
+            exchange.respond(text(400, "The application can't be read."));
+        }
+    }
+
+    @Override
+    public HttpResponse refuse(int status, String cause) {
+        return api.refuse(status, cause);
+    }
+
+    private void admit(Exchange exchange, Application application) {
+        String url = application.getProfile().getUrl();
+        Optional<Seat> seat = directory.atlas().seatAt(url);
+        if (url.equals(settings.profile().getUrl())) {
+            exchange.respond(
+                    text(409, "--url must be the new node's own, and " + url + " is node " + settings.id() + "'s."));
+        } else if (application.hasNode()) {
+            exchange.respond(welcome(application.getNode()));
+        } else if (seat.isPresent() && seat.get().getState() != Seat.State.DRAINING) {
+            // It has lost its disk, and the directory may be waiting for it.
+            exchange.respond(welcome(seat.get().getNode()));
+        } else {
+            directory.submit(
+                    Command.newBuilder().setJoin(application.getProfile()),
+                    outcome -> exchange.respond(
+                            switch (outcome) {
+                                case Directory.Done _ ->
+                                    directory
+                                            .atlas()
+                                            .seatAt(url)
+                                            .or(() -> seat)
+                                            .map(given -> welcome(given.getNode()))
+                                            .orElseGet(() -> text(503, "The node was declared gone at once."));
+                                case Directory.Refused(String reason) -> text(409, reason);
+                                // One that is being drained may be the very node that the directory waits for.
+                                case Directory.NoAnswer _ ->
+                                    seat.map(given -> welcome(given.getNode()))
+                                            .orElseGet(() -> text(503, "The directory has no leader."));
+                            }));
+        }
+    }
+
+    private HttpResponse welcome(int node) {
+        Welcome welcome = Welcome.newBuilder()
+                .setNode(node)
+                .setSettings(JsonMapper.shared().writeValueAsString(settings.cluster()))
+                .setMap(directory.atlas().since(0))
+                .build();
+        return HttpResponse.of(
+                200,
+                "application/octet-stream",
+                Seal.ofWelcomes(settings.clusterSecret()).close(welcome.toByteArray()));
+    }
+
+    private static HttpResponse text(int status, String text) {
+        return HttpResponse.of(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));
+    }
+}

@@ -1,0 +1,72 @@
+package larkspur.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.Optional;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Encrypts with the cluster's secret, which also proves that the sender knows it. The purpose keeps kinds of message apart. */
+record Seal(String secret, String purpose) {
+    private static final int NONCE_BYTES = 12;
+    private static final int TAG_BYTES = 16;
+
+    /** The two messages of a join. The number is their format. */
+    static Seal ofApplications(String secret) {
+        return new Seal(secret, "larkspur application 1");
+    }
+
+    static Seal ofWelcomes(String secret) {
+        return new Seal(secret, "larkspur welcome 1");
+    }
+
+    byte[] close(byte[] plain) {
+        byte[] nonce = new byte[NONCE_BYTES];
+        new SecureRandom().nextBytes(nonce);
+        try {
+            byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain);
+            return ByteBuffer.allocate(NONCE_BYTES + sealed.length)
+                    .put(nonce)
+                    .put(sealed)
+                    .array();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Empty if it was made with another secret or for another purpose, or has been changed. */
+    Optional<byte[]> open(byte[] sealed) {
+        if (sealed.length < NONCE_BYTES + TAG_BYTES) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(
+                    cipher(Cipher.DECRYPT_MODE, sealed).doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES));
+        } catch (AEADBadTagException e) {
+            return Optional.empty();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return purpose;
+    }
+
+    private Cipher cipher(int mode, byte[] startsWithNonce) throws GeneralSecurityException {
+        byte[] key = MessageDigest.getInstance("SHA-256").digest((purpose + "\n" + secret).getBytes(UTF_8));
+        Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+        cipher.init(
+                mode,
+                new SecretKeySpec(key, "AES"),
+                new GCMParameterSpec(TAG_BYTES * Byte.SIZE, startsWithNonce, 0, NONCE_BYTES));
+        return cipher;
+    }
+}

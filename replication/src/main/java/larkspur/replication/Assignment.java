@@ -1,0 +1,32 @@
+package larkspur.replication;
+
+import java.util.List;
+import larkspur.replication.v1.Membership;
+
+/**
+ * What the cluster's map says about one group.
+ *
+ * @param target where its replicas should be. The first that is up and has caught up is made the leader
+ * @param plan rises whenever the target changes
+ * @param recorded a membership that the group has committed, which may since have changed
+ */
+public record Assignment(List<Integer> target, long plan, Membership recorded) {
+    public Assignment {
+        target = List.copyOf(target);
+    }
+
+    /** A group as it is before its first entry. */
+    public static Assignment founding(List<Integer> nodes) {
+        return new Assignment(
+                nodes, 0, Membership.newBuilder().addAllVoters(nodes).build());
+    }
+
+    public boolean names(int node) {
+        return target.contains(node) || Memberships.includes(recorded, node);
+    }
+
+    /** The lower, the better a leader. All nodes outside the target come last. */
+    int rank(int node) {
+        return target.contains(node) ? target.indexOf(node) : target.size();
+    }
+}

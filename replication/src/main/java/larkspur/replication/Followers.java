@@ -1,0 +1,56 @@
+package larkspur.replication;
+
+import java.util.HashMap;
+import java.util.Map;
+import larkspur.replication.v1.Raft;
+
+/** What a leader has heard from its followers in this term. */
+final class Followers {
+    /** A follower this close to the leader can close the gap within one append. */
+    static final int NEAR_ENTRIES = 64;
+
+    private static final int FRESH_PULSES = Pulse.PER_SECOND / 2;
+    private static final int SILENT_PULSES = 2 * Pulse.PER_SECOND;
+
+    private static final class Follower {
+        long heardAt;
+        long willingAt = Long.MIN_VALUE;
+    }
+
+    private final Group group;
+    private final Consensus consensus;
+    private final Pulse pulse;
+    private final long startedAt;
+    private final Map<Integer, Follower> followers = new HashMap<>();
+
+    Followers(Group group, Consensus consensus, Pulse pulse) {
+        this.group = group;
+        this.consensus = consensus;
+        this.pulse = pulse;
+        this.startedAt = pulse.now();
+    }
+
+    void heard(int node, Raft message) {
+        Follower follower = followers.computeIfAbsent(node, _ -> new Follower());
+        follower.heardAt = pulse.now();
+        if (!message.getCanLead()) {
+            follower.willingAt = Long.MIN_VALUE;
+        } else if (message.hasAppended()) {
+            follower.willingAt = pulse.now();
+        }
+    }
+
+    boolean isSilent(int node) {
+        Follower follower = followers.get(node);
+        return pulse.now() - (follower == null ? startedAt : follower.heardAt) > SILENT_PULSES;
+    }
+
+    /** It has just said that it is past its gate and not about to stop, and its log is close behind and holds the members. */
+    boolean isCaughtUp(int node) {
+        Follower follower = followers.get(node);
+        return follower != null
+                && follower.willingAt >= pulse.now() - FRESH_PULSES
+                && consensus.matchIndex(node) + NEAR_ENTRIES >= consensus.commitIndex()
+                && consensus.matchIndex(node) >= group.members().getPosition().getIndex();
+    }
+}
