@@ -77,6 +77,22 @@ goal does, and not each 10 s as its first draft did.
   drew latencies of over 2 s and of 1 s, each about one in a hundred. No gate can open before an answer, and more probes would cost
   calls in every outage. So the test claims always what is only nearly always so. Neither was changed.
 
+## A second look at the eased tests
+
+| Test | Eased | Against the promise |
+|---|---|---|
+| `CatchUpTest`: the node's share | 75% to 60% | No promise names a share of the node. The law aims at timers 5 ms late, which the model reaches at 70%, so 75% could never pass. The promise that applies, no `overloaded` answers, is the 50 ms that it still asserts |
+| `OutagesTest`: spare capacity used | Each 10 s to the whole drain | The promise is about the drain, and this run has 13 orders a second for each node. `CapacityTest` asks 90% of every 3 s, for three kinds of limiter, so the stricter reading is tested too, though only in the model |
+| `OutagesTest`: calls in the outage | 200 to 300 orders/s | The promise is 1% at 25,000/s, which is 2,083/s for each of 12 gates. One gate at 300/s is seven times stricter, and `OutageTest` runs the promised size |
+
+None was made stricter.
+
+**The flapping test is at fault, not the gate.** Over 500 seeds it failed in 4, all with returns of 2 s, in which a node sends two or
+three probes. In the same 500 seeds with every answer taking 400 ms it never failed, and the longest wait in those 2 s cases was
+3.3 s against the limit of 4. So the gate probes in time and opens on the first answer, and what fails is the draw: 9% of
+authorizations take over 1 s, not the 1% guessed above. More probes would make it rarer and never impossible, at a cost in every
+outage. The test now also runs with a steady latency, and its old cases are unchanged.
+
 ## The large runs, crowded and then quiet
 
 The first two runs with 2.25 million waiting shared the machine with other work, at load averages of 35 to 70, and came before the

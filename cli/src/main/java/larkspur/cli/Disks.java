@@ -4,12 +4,20 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** What can become of a folder while its node is not running. */
 final class Disks {
+    /** Harms a file, and returns whether it held anything to harm. */
+    interface Damage {
+        boolean apply(Path file, RandomGenerator random) throws IOException;
+    }
+
     private Disks() {}
 
     static void delete(Path folder) throws IOException {
@@ -41,23 +49,34 @@ final class Disks {
         }
     }
 
-    /** Flips one bit among what was written, since a log's files begin as zeros. Returns whether there was any. */
     static boolean flipBit(Path file, RandomGenerator random) throws IOException {
         byte[] bytes = Files.readAllBytes(file);
+        OptionalInt place = writtenPlace(bytes, random);
+        if (place.isPresent()) {
+            bytes[place.getAsInt()] ^= 1;
+            Files.write(file, bytes);
+        }
+        return place.isPresent();
+    }
+
+    static boolean truncate(Path file, RandomGenerator random) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        OptionalInt place = writtenPlace(bytes, random);
+        if (place.isPresent()) {
+            Files.write(file, Arrays.copyOf(bytes, place.getAsInt()));
+        }
+        return place.isPresent();
+    }
+
+    /** A byte that is not zero, since a log's files are all zeros until they are written. */
+    private static OptionalInt writtenPlace(byte[] bytes, RandomGenerator random) {
         int end = bytes.length;
         while (end > 0 && bytes[end - 1] == 0) {
             end--;
         }
-        if (end == 0) {
-            return false;
-        }
-        int place = random.nextInt(end);
-        while (bytes[place] == 0) {
-            place++;
-        }
-        bytes[place] ^= 1;
-        Files.write(file, bytes);
-        return true;
+        return IntStream.range(end == 0 ? 0 : random.nextInt(end), end)
+                .filter(place -> bytes[place] != 0)
+                .findFirst();
     }
 
     private static List<Path> walk(Path folder) throws IOException {

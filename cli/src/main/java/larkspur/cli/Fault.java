@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import java.util.Locale;
+import java.util.Set;
 
 /** What {@code chaos} can do to a cluster. In a description, A, B and C are three nodes and T is a time. */
 enum Fault {
@@ -18,6 +19,7 @@ enum Fault {
     LOSE_WITNESS("B is cut off for T; then C dies, and A returns with an old disk before C does"),
     CORRUPT_LOG("A gets SIGKILL, and starts with bits flipped in its log"),
     CORRUPT_ROWS("A gets SIGKILL, and starts with bits flipped in its rows"),
+    TRUNCATE("A gets SIGKILL, and starts with the files of its log and rows cut short"),
     PAYMENT_DOWN("the payment provider refuses every call for T"),
     WAREHOUSE_DOWN("the warehouse answers no call for T"),
     PROVIDERS_MISBEHAVE("both providers lose, delay and garble answers for T");
@@ -30,7 +32,8 @@ enum Fault {
 
     /** Whether node A can no longer be trusted to hold what it acknowledged. */
     boolean losesDisk() {
-        return this == WIPE || this == ROLL_BACK || this == LOSE_WITNESS || this == CORRUPT_LOG || this == CORRUPT_ROWS;
+        return Set.of(WIPE, ROLL_BACK, LOSE_WITNESS, CORRUPT_LOG, CORRUPT_ROWS, TRUNCATE)
+                .contains(this);
     }
 
     /** As it is typed. */

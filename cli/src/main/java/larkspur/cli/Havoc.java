@@ -68,8 +68,9 @@ record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables)
                     crash(List.of(a), () -> restore(a));
                 };
             case LOSE_WITNESS -> () -> loseWitness(a, b, blow.nodes().get(2), blow.time());
-            case CORRUPT_LOG -> () -> corrupt(a, "log/*.log", blow);
-            case CORRUPT_ROWS -> () -> corrupt(a, "**/*.sst", blow);
+            case CORRUPT_LOG -> () -> corrupt(a, "log/*.log", Disks::flipBit, blow);
+            case CORRUPT_ROWS -> () -> corrupt(a, "**/*.sst", Disks::flipBit, blow);
+            case TRUNCATE -> () -> corrupt(a, "{log/*.log,**/*.sst}", Disks::truncate, blow);
             case PAYMENT_DOWN -> () -> trouble(blow, "[{\"fault\": \"refuse\"}]", plan.paymentUrl());
             case WAREHOUSE_DOWN -> () -> trouble(blow, "[{\"fault\": \"hang\"}]", plan.warehouseUrl());
             case PROVIDERS_MISBEHAVE -> () -> trouble(blow, MISBEHAVIOUR, plan.paymentUrl(), plan.warehouseUrl());
@@ -115,14 +116,15 @@ record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables)
     }
 
     /** A fault that found nothing to damage would pass for one that was survived. */
-    private void corrupt(int node, String files, Blow blow) throws IOException, InterruptedException {
+    private void corrupt(int node, String files, Disks.Damage damage, Blow blow)
+            throws IOException, InterruptedException {
         var random = new Random(blow.seed());
         fleet.await("node " + node + " to write " + files, () -> Disks.holds(disk(node), files));
         fleet.markDamaged(node);
         crash(List.of(node), () -> {
             boolean damaged = false;
             for (Path file : Disks.find(disk(node), files)) {
-                damaged |= Disks.flipBit(file, random);
+                damaged |= damage.apply(file, random);
             }
             if (!damaged) {
                 throw new Failure("node " + node + " has nothing to damage in " + files);

@@ -101,7 +101,7 @@ class DeadLettersTest {
     @Test
     void poisonParksAloneAndIsReplayedAfterARollingFix() {
         Shop.run(shop -> {
-            deploy(shop, true);
+            shop.deploy(true);
             List<Exchange> others = new ArrayList<>(shop.sell(2));
             List<Exchange> poison = List.of(shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER)));
             others.addAll(shop.sell(6));
@@ -122,18 +122,11 @@ class DeadLettersTest {
                     .as("before the fix")
                     .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
                     .containsExactly("stuck", "uncharged");
-            deploy(shop, false);
+            shop.deploy(false);
             assertThat(replay(shop, poison))
                     .extracting(SeenOrder::getReplays, SeenOrder::getCharge)
                     .containsExactly(2, "charged");
         });
-    }
-
-    private static void deploy(Shop shop, boolean poisoned) {
-        for (int node : shop.world.plan.nodeNumbers()) {
-            shop.world.fleet.deploy(node, poisoned);
-            shop.awaitNodes();
-        }
     }
 
     private static SeenOrder replay(Shop shop, List<Exchange> poison) {

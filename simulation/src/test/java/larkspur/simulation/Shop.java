@@ -31,10 +31,14 @@ final class Shop {
 
     /** Plays the script, and then has every promise judged. */
     static void run(Consumer<Shop> script) {
+        run(3, Map.of(), script);
+    }
+
+    static void run(int nodes, Map<String, List<Integer>> serviceNodes, Consumer<Shop> script) {
         Plan plan = new Plan(
+                nodes,
                 3,
-                3,
-                Map.of(),
+                serviceNodes,
                 BACKLOG_LIMIT,
                 RETRY_BUDGET,
                 Duration.ofSeconds(1),
@@ -56,6 +60,14 @@ final class Shop {
                 () -> world.plan.nodeNumbers().stream().allMatch(world.fleet::isReady),
                 Duration.ofSeconds(PATIENCE_SECONDS));
         idle(5);
+    }
+
+    /** A rolling restart onto a build whose payment handler throws on one customer's orders, or onto a fixed one. */
+    void deploy(boolean poisoned) {
+        for (int node : world.plan.nodeNumbers()) {
+            world.fleet.deploy(node, poisoned);
+            awaitNodes();
+        }
     }
 
     void idle(int seconds) {

@@ -41,11 +41,27 @@ class PartialTroubleTest {
         assertThat(model.sawDown).isFalse();
     }
 
+    /**
+     * With a steady latency this holds for any seed. With the usual long tail it holds for nearly all, since every probe of a
+     * short return may draw a latency that outlasts it.
+     */
     @ParameterizedTest
-    @CsvSource({"3, 300, 2", "12, 3000, 2", "12, 3000, 5"})
-    void aFlappingProviderIsUsedWheneverItIsUp(int nodes, int rate, int seconds) {
+    @CsvSource({
+        "3, 300, 2, true",
+        "12, 3000, 2, true",
+        "12, 3000, 5, true",
+        "3, 300, 2, false",
+        "12, 3000, 2, false",
+        "12, 3000, 5, false"
+    })
+    void aFlappingProviderIsUsedWheneverItIsUp(int nodes, int rate, int seconds, boolean steadyLatency) {
         for (Fault fault : List.of(Fault.REFUSE, Fault.HANG)) {
-            Model model = Model.payment(nodes, rate).run(2);
+            Model model = Model.payment(nodes, rate);
+            if (steadyLatency) {
+                model.provider.slowness = 0;
+                model.provider.delayMillis = 400;
+            }
+            model.run(2);
             for (int flap = 0; flap < 4; flap++) {
                 model.provider.faults = (_, _) -> fault;
                 model.run(seconds).provider.faults = ModelProvider.HEALTHY;
