@@ -11,6 +11,16 @@
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
+      <artifactId>client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>simulators</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
       <artifactId>load</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -94,7 +94,7 @@ class ArchitectureTest {
     @ParameterizedTest
     @ValueSource(strings = {"simulators", "load", "verify"})
     void outsidersSeeThePipelineOnlyOverHttp(String module) {
-        forbid(module, importAnythingBut("simulators", "load", "verify", "platform", "transport"));
+        forbid(module, importAnythingBut("simulators", "load", "verify", "client", "platform", "transport"));
     }
 
     @Test

@@ -122,7 +122,7 @@ final class Closing {
                         world.plan.retryBudget(),
                         limit,
                         replaysOfEverything,
-                        world.providers.stock()),
+                        List.of(world.providers.stock())),
                 world.story));
     }
 

@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Findings;
 import larkspur.verify.checks.Judge;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
-import larkspur.verify.v1.Call;
 
 /** What the clients were told and what the providers did, for the checks of {@code verify}. */
 record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) {

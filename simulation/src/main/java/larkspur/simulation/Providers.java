@@ -13,16 +13,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import larkspur.simulators.CallStream;
 import larkspur.simulators.MemoryStore;
 import larkspur.simulators.Provider;
 import larkspur.simulators.Simulator;
+import larkspur.simulators.v1.Call;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.verify.evidence.StockSetting;
-import larkspur.verify.gather.LedgerLine;
-import larkspur.verify.v1.Call;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The two simulators, their controls and their ledgers. */
@@ -114,12 +114,10 @@ final class Providers {
     List<Call> calls() {
         List<Call> calls = new ArrayList<>();
         for (Provider provider : Provider.values()) {
-            for (String line : get(provider, "ledger")) {
-                try {
-                    calls.add(LedgerLine.READER.<LedgerLine>readValue(line).toCall());
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
+            try {
+                calls.addAll(CallStream.parse(fetch(provider, "own/calls").body()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
         }
         return calls;
@@ -136,10 +134,14 @@ final class Providers {
     }
 
     List<String> get(Provider provider, String control) {
+        return fetch(provider, control).text().lines().toList();
+    }
+
+    private HttpResponse fetch(Provider provider, String control) {
         List<HttpResponse> answer = new ArrayList<>();
         send(provider, HttpRequest.get("/sim/" + control, Headers.NONE), answer::add);
         simulation.runUntil(() -> !answer.isEmpty(), PATIENCE);
-        return answer.getFirst().text().lines().toList();
+        return answer.getFirst();
     }
 
     private void send(Provider provider, HttpRequest request, Consumer<HttpResponse> then) {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

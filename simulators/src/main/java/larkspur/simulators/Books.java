@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import larkspur.simulators.Store.Row;
@@ -24,37 +26,42 @@ import org.jspecify.annotations.Nullable;
  * are cut between the loop's tasks, so a crash never parts an effect from its ledger line.
  */
 final class Books {
-    private static final int FORMAT = 1;
-    private static final int LINES_IN_A_CHUNK = 256;
+    private static final int FORMAT = 2;
+    private static final int LINES_IN_A_CHUNK = 1_024;
     private static final byte[] EMPTY = {};
 
-    private record Totals(int format, Provider provider, long lastSeq, Instant keysForgottenUpTo, Stats stats) {}
+    private record Totals(int format, String owner, long lastSeq, Instant keysForgottenUpTo, Stats stats) {}
 
-    private final Provider provider;
+    private final String owner;
     private final Store store;
     private final Loop loop;
     private final Stats stats;
     private final Map<String, Long> freeUnits = new HashMap<>();
+    private final Map<String, Long> counters = new HashMap<>();
+    private Consumer<String> onUnitsMoved = _ -> {};
     private long lastSeq;
     private Instant keysForgottenUpTo;
     private Changes open = new Changes();
     private Changes writing = new Changes();
     private boolean busy;
 
-    /** @throws IllegalArgumentException if the store is another provider's, or in an unknown format */
-    Books(Provider provider, Store store, Loop loop) {
-        this.provider = provider;
+    /** @throws IllegalArgumentException if the store is another provider's or region's, or in an unknown format */
+    Books(Provider provider, Regions regions, Store store, Loop loop) {
+        this.owner = "a " + provider + " simulator" + (regions.count() == 1 ? "" : ", " + regions.name(regions.own()));
         this.store = store;
         this.loop = loop;
         byte[] stored = store.get(Table.TOTALS, EMPTY);
         Totals totals =
-                stored == null ? new Totals(FORMAT, provider, 0, Instant.EPOCH, new Stats()) : totals(stored, provider);
+                stored == null ? new Totals(FORMAT, owner, 0, Instant.EPOCH, new Stats()) : totals(stored, owner);
         lastSeq = totals.lastSeq;
         keysForgottenUpTo = totals.keysForgottenUpTo;
         stats = totals.stats;
         provider.operations().stream()
                 .filter(operation -> operation != Operation.LOOKUP)
                 .forEach(operation -> stats.executed.putIfAbsent(operation, 0L));
+        for (Row row : store.scan(Table.COUNTERS, EMPTY, Integer.MAX_VALUE)) {
+            counters.put(new String(row.key(), UTF_8), number(row.value()));
+        }
         for (Row row : store.scan(Table.STOCK, EMPTY, Integer.MAX_VALUE)) {
             if (row.value().length > 0) {
                 freeUnits.put(new String(row.key(), UTF_8), number(row.value()));
@@ -62,15 +69,15 @@ final class Books {
         }
     }
 
-    private static Totals totals(byte[] stored, Provider provider) {
+    private static Totals totals(byte[] stored, String owner) {
         int format = Json.MAPPER.readTree(stored).path("format").asInt();
         if (format != FORMAT) {
             throw new IllegalArgumentException(
                     "its data is in format " + format + ", and this version reads format " + FORMAT);
         }
         Totals totals = Json.MAPPER.readValue(stored, Totals.class);
-        if (totals.provider != provider) {
-            throw new IllegalArgumentException("its data belongs to a " + totals.provider + " simulator");
+        if (!totals.owner.equals(owner)) {
+            throw new IllegalArgumentException("its data belongs to " + totals.owner + ", and this is " + owner);
         }
         return totals;
     }
@@ -99,8 +106,7 @@ final class Books {
             long seq = numbers.get();
             // The store may already show the batch that it is writing.
             if (!writing.lines.containsKey(seq)) {
-                lines.add(Json.MAPPER.readValue(
-                        Objects.requireNonNull(store.get(Table.LEDGER, bytes(seq))), LedgerLine.class));
+                lines.add(Calls.decode(Objects.requireNonNull(store.get(Table.LEDGER, bytes(seq)))));
             }
         }
         for (Changes changes : List.of(writing, open)) {
@@ -110,11 +116,12 @@ final class Books {
     }
 
     /** The lines of a ledger up to a number, which must be written. Each small chunk is read when it is asked for, by any thread. */
-    Stream<List<Row>> chunksOf(Table ledger, long last) {
+    Stream<List<byte[]>> chunksOf(Table ledger, long first, long last) {
         return Stream.iterate(
-                chunk(ledger, 1, last),
-                rows -> !rows.isEmpty(),
-                rows -> chunk(ledger, number(rows.getLast().key()) + 1, last));
+                        chunk(ledger, first, last),
+                        rows -> !rows.isEmpty(),
+                        rows -> chunk(ledger, number(rows.getLast().key()) + 1, last))
+                .map(rows -> rows.stream().map(Row::value).toList());
     }
 
     private List<Row> chunk(Table ledger, long first, long last) {
@@ -154,9 +161,31 @@ final class Books {
         return freeUnits.get(sku);
     }
 
-    void setStock(String sku, @Nullable Long units, Instant now) {
+    Set<String> limitedSkus() {
+        return Set.copyOf(freeUnits.keySet());
+    }
+
+    /** Sets the one listener that is told of each limited SKU whose units are taken or given back. */
+    void onUnitsMoved(Consumer<String> listener) {
+        onUnitsMoved = listener;
+    }
+
+    /** A number that outlasts the process. It is 0 until set. */
+    long counter(String name) {
+        return counters.getOrDefault(name, 0L);
+    }
+
+    void setCounter(String name, long value) {
+        if (value != counter(name)) {
+            counters.put(name, value);
+            changes().counters.put(name, value);
+        }
+    }
+
+    /** The ledger shows {@code units}, and this region's count starts from {@code free}. */
+    void setStock(String sku, @Nullable Long units, @Nullable Long free, Instant now) {
         changes().stockSets.add(new LedgerLine.StockSet(LedgerLine.VERSION, ++lastSeq, sku, units, now));
-        putFreeUnits(sku, units);
+        putFreeUnits(sku, free);
     }
 
     /** Does nothing to an unlimited SKU. */
@@ -164,6 +193,7 @@ final class Books {
         Long free = freeUnits.get(sku);
         if (free != null) {
             putFreeUnits(sku, free + units);
+            onUnitsMoved.accept(sku);
         }
     }
 
@@ -189,7 +219,7 @@ final class Books {
     private void write() {
         writing = open;
         open = new Changes();
-        writing.totals = Json.bytes(new Totals(FORMAT, provider, lastSeq, keysForgottenUpTo, stats));
+        writing.totals = Json.bytes(new Totals(FORMAT, owner, lastSeq, keysForgottenUpTo, stats));
         store.write(writing, () -> {
             List<Runnable> waiting = writing.waiting;
             writing = new Changes();
@@ -216,6 +246,7 @@ final class Books {
         final Map<String, KeyRecord> keys = new HashMap<>();
         final Map<String, byte[]> stock = new HashMap<>();
         final List<LedgerLine.StockSet> stockSets = new ArrayList<>();
+        final Map<String, Long> counters = new HashMap<>();
         final List<Runnable> waiting = new ArrayList<>();
         byte[] totals = EMPTY;
         boolean touched;
@@ -223,12 +254,13 @@ final class Books {
         @Override
         public void writeTo(Store.Sink sink) {
             for (LedgerLine line : lines.values()) {
-                sink.put(Table.LEDGER, bytes(line.seq()), Json.bytes(line));
+                sink.put(Table.LEDGER, bytes(line.seq()), Calls.encode(line));
                 sink.put(Table.ORDERS, line.order().getBytes(UTF_8), bytes(line.seq()));
             }
             keys.forEach((key, record) -> sink.put(Table.KEYS, key.getBytes(UTF_8), record.toByteArray()));
             stock.forEach((sku, units) -> sink.put(Table.STOCK, sku.getBytes(UTF_8), units));
             stockSets.forEach(set -> sink.put(Table.STOCK_LEDGER, bytes(set.seq()), Json.bytes(set)));
+            counters.forEach((name, value) -> sink.put(Table.COUNTERS, name.getBytes(UTF_8), bytes(value)));
             sink.put(Table.TOTALS, EMPTY, totals);
         }
     }

@@ -2,13 +2,14 @@ package larkspur.simulators;
 
 import larkspur.platform.Loop;
 
-/** Serves calls up to the set rate, and collapses when offered far more for long enough. */
+/** Serves calls up to this region's share of the set rate, and collapses when offered far more for long enough. */
 final class Capacity {
     private static final double BURST_S = 0.25;
 
     private final Loop loop;
     private final Conditions conditions;
     private final Stats stats;
+    private final int regions;
     private final long originNanos;
     private double tokens = Double.POSITIVE_INFINITY;
     private double refilledS;
@@ -17,7 +18,8 @@ final class Capacity {
     private int windowsOver;
     private double downUntilS;
 
-    Capacity(Loop loop, Conditions conditions, Stats stats) {
+    Capacity(Loop loop, Conditions conditions, Stats stats, int regions) {
+        this.regions = regions;
         this.loop = loop;
         this.conditions = conditions;
         this.stats = stats;
@@ -37,10 +39,11 @@ final class Capacity {
 
     /** Counts a call as offered, and says whether there is room for it. */
     boolean admit() {
-        Double rate = conditions.settings.capacity();
-        if (rate == null) {
+        Double ofAllRegions = conditions.settings.capacity();
+        if (ofAllRegions == null) {
             return true;
         }
+        double rate = ofAllRegions / regions;
         double now = nowS();
         Settings.Collapse collapse = conditions.settings.collapse();
         if (collapse != null) {

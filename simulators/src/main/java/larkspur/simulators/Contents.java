@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The body of a call. Which fields it must have depends on the operation. */
@@ -33,9 +34,11 @@ record Contents(
     /** The first thing that the operation needs and does not find. */
     @Nullable
     String lacks(Operation operation) {
+        if (operation != Operation.LOOKUP && !given(customer)) {
+            return "customer";
+        }
         return switch (operation) {
             case AUTHORIZE -> {
-                if (!given(customer)) yield "customer";
                 if (!given(paymentToken)) yield "payment_token";
                 if (skus == null || !skus.stream().allMatch(Contents::given)) yield "skus, a list of strings";
                 yield lacksMoney();
@@ -46,6 +49,13 @@ record Contents(
             case BOOK -> shipTo == null ? "ship_to" : lacksBasket();
             case LOOKUP -> null;
         };
+    }
+
+    /** Of a valid call with lines, by SKU. */
+    Map<String, Long> units() {
+        Map<String, Long> units = new TreeMap<>();
+        Objects.requireNonNull(lines).forEach(line -> units.merge(line.sku, (long) line.quantity, Long::sum));
+        return units;
     }
 
     /** The payment token and the SKUs, which a fault can match. */
@@ -75,7 +85,7 @@ record Contents(
                 || !lines.stream().allMatch(line -> line != null && given(line.sku) && line.quantity > 0)) {
             return "lines, each with a sku and a quantity above 0";
         }
-        return given(customer) ? null : "customer";
+        return null;
     }
 
     private static boolean given(@Nullable String text) {

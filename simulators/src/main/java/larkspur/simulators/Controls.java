@@ -1,25 +1,17 @@
 package larkspur.simulators;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.ByteArrayOutputStream;
-import java.net.URLDecoder;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import larkspur.simulators.Store.Row;
-import larkspur.simulators.Store.Table;
 import larkspur.transport.Exchange;
-import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import tools.jackson.databind.JsonNode;
 
-/** Everything under /sim/, which no fault touches. A request is checked whole before it changes anything. */
+/** This region's faults, settings, stock and stats. No fault touches them. A request is checked whole before it changes anything. */
 final class Controls {
-    private static final String JSON_LINES = "application/jsonl";
+
     private static final double MOST_UNITS = 1e15;
 
     private final Provider provider;
@@ -54,53 +46,25 @@ final class Controls {
                 () -> conditions.settings);
     }
 
-    void stock(Exchange exchange, String encodedSku) {
-        String sku = decode(encodedSku.replace("+", "%2B"));
-        putOrGet(exchange, body -> setStock(sku, body), () -> Collections.singletonMap("units", books.freeUnits(sku)));
+    void stock(Exchange exchange, String encodedSku, StockKeeper keeper) {
+        String sku = LedgerQuery.decode(encodedSku.replace("+", "%2B"));
+        putOrGet(
+                exchange,
+                body -> setStock(keeper, sku, body),
+                () -> Collections.singletonMap("units", books.freeUnits(sku)));
     }
 
     void stats(Exchange exchange) {
         get(exchange, () -> answer(exchange, Answers.json(books.stats())));
     }
 
-    void ledger(Exchange exchange) {
-        String query = exchange.request().query();
-        if (query.isEmpty() || query.equals("order=")) {
-            stream(exchange, Table.LEDGER);
-        } else if (query.startsWith("order=") && !query.contains("&")) {
-            String order = decode(query.substring("order=".length()));
-            get(
-                    exchange,
-                    () -> answer(
-                            exchange,
-                            HttpResponse.of(
-                                    200,
-                                    JSON_LINES,
-                                    join(books.linesOf(order).stream().map(Json::bytes)))));
-        } else {
-            throw new BadInput("the ledger takes one parameter, order");
-        }
-    }
-
-    void stream(Exchange exchange, Table ledger) {
-        long last = books.nextSeq() - 1;
-        get(
-                exchange,
-                () -> books.afterWritten(() -> exchange.stream(
-                        200,
-                        Headers.of("content-type", JSON_LINES),
-                        books.chunksOf(ledger, last)
-                                .map(rows -> join(rows.stream().map(Row::value)))
-                                .iterator())));
-    }
-
-    private void setStock(String sku, JsonNode body) {
+    private void setStock(StockKeeper keeper, String sku, JsonNode body) {
         Fields given = new Fields(body, "the stock", List.of("units"));
         Double units = given.optionalNumber("units", 0, MOST_UNITS);
         if (!given.mentions("units") || (units != null && units % 1 != 0)) {
             throw given.wrong("units", "a whole number, or null for unlimited");
         }
-        books.setStock(sku, units == null ? null : units.longValue(), clock.instant());
+        keeper.set(sku, units == null ? null : units.longValue(), clock.instant());
     }
 
     private void putOrGet(Exchange exchange, Consumer<JsonNode> put, Supplier<Object> get) {
@@ -113,7 +77,7 @@ final class Controls {
         answer(exchange, Answers.json(get.get()));
     }
 
-    private static void get(Exchange exchange, Runnable get) {
+    static void get(Exchange exchange, Runnable get) {
         if (Simulator.isGet(exchange)) {
             get.run();
         } else {
@@ -124,22 +88,5 @@ final class Controls {
     /** Shows nothing that a crash could take back. */
     private void answer(Exchange exchange, HttpResponse response) {
         books.afterWritten(() -> exchange.respond(response));
-    }
-
-    private static byte[] join(Stream<byte[]> lines) {
-        ByteArrayOutputStream text = new ByteArrayOutputStream();
-        lines.forEach(line -> {
-            text.writeBytes(line);
-            text.write('\n');
-        });
-        return text.toByteArray();
-    }
-
-    private static String decode(String text) {
-        try {
-            return URLDecoder.decode(text, UTF_8);
-        } catch (IllegalArgumentException malformed) {
-            throw new BadInput("a % in the URL must be followed by two hex digits; write a percent sign as %25");
-        }
     }
 }

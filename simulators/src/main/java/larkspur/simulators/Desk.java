@@ -8,9 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
 import larkspur.simulators.Keys.Claim;
+import larkspur.simulators.Stockroom.Availability;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,7 @@ final class Desk {
     private final Conditions conditions;
     private final Keys keys;
     private final Capacity capacity;
+    private final Stockroom stockroom;
     private final Effects effects;
 
     /** By order, while any rule is in force: a call that waits for its effect has no line yet, and a fault's match must see it all the same. */
@@ -56,7 +59,9 @@ final class Desk {
             Books books,
             Conditions conditions,
             Keys keys,
-            Capacity capacity) {
+            Capacity capacity,
+            Stockroom stockroom) {
+        this.stockroom = stockroom;
         this.loop = loop;
         this.alarms = new Alarms(loop);
         this.clock = clock;
@@ -128,13 +133,16 @@ final class Desk {
     private void start(Call call, @Nullable Claim claim, Duration latency) {
         Contents contents = call.request.contents();
         boolean listed = !conditions.rules.isEmpty() && undecided.putIfAbsent(contents.order(), contents) == null;
-        Runnable execute = () -> {
+        Consumer<Availability> decide = stock -> {
             if (listed) {
                 undecided.remove(contents.order());
             }
             Instant now = now();
-            record(call, claim, execute(call, claim, now), now, latency);
+            record(call, claim, execute(call, claim, stock, now), now, latency);
         };
+        Runnable execute = call.request.operation() == Operation.RESERVE
+                ? () -> stockroom.check(contents.units(), decide)
+                : () -> decide.accept(Availability.IN_STOCK);
         if (call.suffers(Fault.LATE)) {
             afterCallerGivesUp(call.exchange, execute);
         } else {
@@ -153,11 +161,16 @@ final class Desk {
         });
     }
 
-    private Outcome execute(Call call, @Nullable Claim claim, Instant now) {
+    private Outcome execute(Call call, @Nullable Claim claim, Availability stock, Instant now) {
         if (claim != null && claim.isBlocked()) {
             return Outcome.of(Result.BLOCKED);
         }
-        Outcome outcome = call.fate.executes() ? effects.execute(call.request, now) : Outcome.of(Result.ERROR);
+        if (stock == Availability.UNKNOWN) {
+            return Outcome.of(Result.REFUSED);
+        }
+        Outcome outcome = call.fate.executes()
+                ? effects.execute(call.request, stock == Availability.IN_STOCK, now)
+                : Outcome.of(Result.ERROR);
         if (claim != null) {
             claim.save(heard(call, outcome), outcome.made(), call.receivedAt);
         }

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import larkspur.simulators.v1.Effect;
 import larkspur.simulators.v1.KeyRecord;
@@ -33,12 +32,12 @@ final class Effects {
     }
 
     /** Takes a valid call, whose line must be the next in the ledger. */
-    Outcome execute(Request request, Instant now) {
+    Outcome execute(Request request, boolean inStock, Instant now) {
         return switch (request.operation()) {
             case AUTHORIZE -> authorize(request, now);
             case CAPTURE -> capture(requireNonNull(request.contents().of()), now);
             case VOID -> undo(request, Operation.AUTHORIZE, Result.VOIDED, now);
-            case RESERVE -> reserve(request);
+            case RESERVE -> inStock ? reserve(request) : Outcome.of(Result.OUT_OF_STOCK);
             case RELEASE -> undo(request, Operation.RESERVE, Result.RELEASED, now);
             case BOOK -> book(request);
             case UNBOOK -> undo(request, Operation.BOOK, Result.UNBOOKED, now);
@@ -75,15 +74,7 @@ final class Effects {
     }
 
     private Outcome reserve(Request request) {
-        Map<String, Long> wanted = new TreeMap<>();
-        requireNonNull(request.contents().lines())
-                .forEach(line -> wanted.merge(line.sku(), (long) line.quantity(), Long::sum));
-        for (Map.Entry<String, Long> units : wanted.entrySet()) {
-            Long free = books.freeUnits(units.getKey());
-            if (free != null && free < units.getValue()) {
-                return Outcome.of(Result.OUT_OF_STOCK);
-            }
-        }
+        Map<String, Long> wanted = request.contents().units();
         wanted.forEach((sku, units) -> books.addFreeUnits(sku, -units));
         List<Effect> made = made(request, Effect.newBuilder().putAllUnits(wanted));
         return new Outcome(Result.RESERVED, null, null, made, List.of(), false);

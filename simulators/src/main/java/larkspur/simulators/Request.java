@@ -1,7 +1,5 @@
 package larkspur.simulators;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -24,13 +22,18 @@ record Request(
         int bodyBytes) {
     private static final int LONGEST_KEY = 255;
 
-    static Request read(Operation operation, HttpRequest http) {
+    static Request read(Operation operation, HttpRequest http, Regions regions) {
         Contents contents = Contents.parse(http.body());
         String key =
                 operation == Operation.LOOKUP ? null : unquote(http.headers().get("idempotency-key"));
         boolean badKey = operation != Operation.LOOKUP && (key == null || key.isEmpty() || key.length() > LONGEST_KEY);
         String lacking =
                 badKey ? "an Idempotency-Key of 1 to " + LONGEST_KEY + " characters" : contents.lacks(operation);
+        String customer = contents.customer();
+        if (lacking == null && customer != null && regions.of(customer) != regions.own()) {
+            lacking = "to be sent to its customer's region, which is "
+                    + regions.urls().get(regions.of(customer));
+        }
         return new Request(
                 operation,
                 key,
@@ -49,8 +52,10 @@ record Request(
     private static long fingerprint(Operation operation, Contents contents) {
         try {
             MessageDigest sha256 = MessageDigest.getInstance("SHA-256");
-            sha256.update(operation.toString().getBytes(UTF_8));
-            return ByteBuffer.wrap(sha256.digest(Json.bytes(contents))).getLong();
+
+            return ByteBuffer.wrap(sha256.digest(
+                            Calls.asked(operation, contents).build().toByteArray()))
+                    .getLong();
         } catch (NoSuchAlgorithmException impossible) {
             throw new AssertionError(impossible);
         }

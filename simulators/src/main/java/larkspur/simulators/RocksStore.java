@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
@@ -23,6 +24,8 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.Holder;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -40,6 +43,7 @@ final class RocksStore implements Store, AutoCloseable {
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final ExecutorService writer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("ledger-writer").factory());
+    private final Cache cache;
     private final RocksDB db;
     private final WriteOptions unsynced;
     private final ReadOptions uncached;
@@ -52,6 +56,7 @@ final class RocksStore implements Store, AutoCloseable {
         if (!directory.toFile().mkdirs() && !Files.isDirectory(directory)) {
             throw new IOException("it is not a folder, and can't be made one");
         }
+        cache = own(new LRUCache(512 * MIB));
         List<ColumnFamilyDescriptor> tables = new ArrayList<>();
         for (Table table : Table.values()) {
             tables.add(new ColumnFamilyDescriptor(table.name().getBytes(UTF_8), options(table)));
@@ -85,18 +90,28 @@ final class RocksStore implements Store, AutoCloseable {
         return switch (table) {
             case LEDGER, STOCK_LEDGER ->
                 options.setCompressionType(CompressionType.ZSTD_COMPRESSION)
-                        .setTableFormatConfig(new BlockBasedTableConfig().setBlockSize(32 * 1024));
+                        .setTableFormatConfig(cached().setBlockSize(32 * 1024));
             case KEYS -> forPointReads(options);
             case ORDERS -> forPointReads(options).setMergeOperator(own(new StringAppendOperator("")));
-            case STOCK, TOTALS -> options;
+            case STOCK, COUNTERS, TOTALS -> options;
         };
+    }
+
+    /** Filters and indexes grow with the ledger, so they too live in the cache, in pieces that are cheap to read again. */
+    private BlockBasedTableConfig cached() {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setCacheIndexAndFilterBlocks(true)
+                .setPinL0FilterAndIndexBlocksInCache(true);
     }
 
     /** Random keys miss the CPU's cache at every step of a skip list, so these memtables hash, and sort only to flush. */
     private ColumnFamilyOptions forPointReads(ColumnFamilyOptions options) {
         return options.useCappedPrefixExtractor(256)
                 .setMemTableConfig(new HashLinkedListMemTableConfig().setBucketCount(1 << 19))
-                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(own(new BloomFilter(12))));
+                .setTableFormatConfig(
+                        cached().setFilterPolicy(own(new BloomFilter(12))).setPartitionFilters(true));
     }
 
     @Override

@@ -3,6 +3,7 @@ package larkspur.simulators;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,6 +44,17 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "The address to listen on. The controls need no key. Default: ${DEFAULT-VALUE}.")
     private InetAddress listen;
 
+    @Option(
+            names = "--regions",
+            split = "\\s*,\\s*",
+            splitSynopsisLabel = ",",
+            paramLabel = "URL",
+            description = "For a provider of several processes: all of them, in the order that the nodes are given.")
+    private List<URI> urls = List.of();
+
+    @Option(names = "--region", paramLabel = "N", description = "This process's place in --regions, from 0.")
+    private @Nullable Integer region;
+
     @Option(names = "--seed", description = "Fixes its random choices.")
     private @Nullable Long seed;
 
@@ -58,6 +70,7 @@ public final class SimulateCommand implements Callable<Integer> {
         try {
             server = SimulatorServer.start(
                     provider,
+                    regions(),
                     dataDir,
                     new InetSocketAddress(listen, port),
                     seed == null ? new SplittableRandom() : new SplittableRandom(seed));
@@ -73,5 +86,16 @@ public final class SimulateCommand implements Callable<Integer> {
                         + server.address().getPort());
         new CountDownLatch(1).await();
         return ExitCode.OK;
+    }
+
+    private Regions regions() {
+        if (urls.isEmpty() != (region == null)) {
+            throw new ParameterException(spec.commandLine(), "Give --region and --regions together");
+        }
+        try {
+            return region == null ? Regions.ALONE : new Regions(region, urls);
+        } catch (IllegalArgumentException wrong) {
+            throw new ParameterException(spec.commandLine(), wrong.getMessage());
+        }
     }
 }

@@ -2,11 +2,15 @@ package larkspur.simulators;
 
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
 import larkspur.transport.Exchange;
+import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
 
@@ -15,33 +19,99 @@ import larkspur.transport.HttpResponse;
  * deterministic simulation drive it alike.
  */
 public final class Simulator implements HttpHandler {
+    /** Controls under this speak for the whole provider. */
+    static final String ALL = "/sim/";
+    /** Those under this are one region's. */
+    static final String OWN = "/sim/own/";
+
+    static final String KEPT_STOCK = "/sim/peer/stock/";
+    static final String CATCH_UP = "/sim/peer/catch-up";
+    static final String ROUND = "/sim/peer/round";
     private static final String STOCK = "/sim/stock/";
 
     private final Provider provider;
+    private final Regions regions;
+    private final Peers peers;
     private final Desk desk;
-    private final Controls controls;
     private final Map<String, Operation> operations = new HashMap<>();
     private final Map<String, Consumer<Exchange>> routes = new HashMap<>();
+    /** By the path that the SKU follows. */
+    private final Map<String, BiConsumer<Exchange, String>> skuRoutes = new HashMap<>();
 
-    /** @throws IllegalArgumentException if the store is another provider's, or in an unknown format */
+    /** A provider of one process. */
     public Simulator(Provider provider, Store store, Loop loop, InstantSource clock, RandomGenerator random) {
+        this(provider, Regions.ALONE, List.of(), store, loop, clock, random);
+    }
+
+    /**
+     * One region of a provider.
+     *
+     * @param clients one for each of the regions' URLs
+     * @throws IllegalArgumentException if the store is another provider's or region's, or in an unknown format
+     */
+    Simulator(
+            Provider provider,
+            Regions regions,
+            List<HttpClient> clients,
+            Store store,
+            Loop loop,
+            InstantSource clock,
+            RandomGenerator random) {
         this.provider = provider;
-        Books books = new Books(provider, store, loop);
+        this.regions = regions;
+        peers = new Peers(provider, regions, clients);
+        Books books = new Books(provider, regions, store, loop);
         Conditions conditions = new Conditions(random);
         Keys keys = new Keys(books, conditions);
-        Capacity capacity = new Capacity(loop, conditions, books.stats());
-        desk = new Desk(loop, clock, random, books, conditions, keys, capacity);
-        controls = new Controls(provider, clock, books, conditions, keys, capacity);
+        Capacity capacity = new Capacity(loop, conditions, books.stats(), regions.count());
+        Stockroom stockroom = regions.own() == Regions.KEEPER
+                ? new StockKeeper(books, regions)
+                : new StockBranch(loop, books, peers, regions.own());
+        desk = new Desk(loop, clock, random, books, conditions, keys, capacity, stockroom);
         for (Operation operation : provider.operations()) {
             operations.put("/v1/" + operation, operation);
             routes.put("/v1/" + operation, exchange -> probe(operation, exchange));
         }
-        routes.put("/sim/faults", controls::faults);
-        routes.put("/sim/settings", controls::settings);
-        routes.put("/sim/stats", controls::stats);
-        routes.put("/sim/ledger", controls::ledger);
-        routes.put("/sim/stock-ledger", exchange -> controls.stream(exchange, Store.Table.STOCK_LEDGER));
         routes.put("/healthz", exchange -> exchange.respond(Answers.READY));
+        routes.put(ALL + "regions", exchange -> Controls.get(exchange, () -> exchange.respond(Answers.json(regions))));
+        addControls(new Controls(provider, clock, books, conditions, keys, capacity), new Ledgers(books), stockroom);
+    }
+
+    private void addControls(Controls controls, Ledgers ledgers, Stockroom stockroom) {
+        AllRegions all = new AllRegions(regions, peers);
+        addControl("faults", controls::faults, all::conditions);
+        addControl("settings", controls::settings, all::conditions);
+        addControl("stats", controls::stats, all::stats);
+        addControl("ledger", ledgers::json, all::ledger);
+        addControl("stock-ledger", ledgers::stock, all::wholeLedger);
+        routes.put(OWN + "calls", ledgers::binary);
+        if (stockroom instanceof StockKeeper keeper) {
+            skuRoutes.put(
+                    regions.count() == 1 ? STOCK : KEPT_STOCK,
+                    (exchange, sku) -> controls.stock(exchange, sku, keeper));
+        }
+        if (regions.count() == 1) {
+            return;
+        }
+        skuRoutes.put(STOCK, all::stock);
+        if (stockroom instanceof StockKeeper keeper) {
+            routes.put(ROUND, keeper::serve);
+        }
+        routes.put(
+                CATCH_UP,
+                exchange -> stockroom.catchUp(stock -> exchange.respond(
+                        stock == Stockroom.Availability.UNKNOWN
+                                ? Answers.problem(
+                                        502,
+                                        "region_unreachable",
+                                        regions.name(regions.own())
+                                                + " can't agree on stock with region 0; its log says why")
+                                : Answers.READY)));
+    }
+
+    private void addControl(String name, Consumer<Exchange> own, Consumer<Exchange> all) {
+        routes.put(OWN + name, own);
+        routes.put(ALL + name, regions.count() == 1 ? own : all);
     }
 
     @Override
@@ -56,7 +126,7 @@ public final class Simulator implements HttpHandler {
             return () -> route(exchange);
         }
         try {
-            Request request = Request.read(operation, exchange.request());
+            Request request = Request.read(operation, exchange.request(), regions);
             return () -> desk.receive(request, exchange);
         } catch (BadInput bad) {
             return () -> desk.turnAway(bad, exchange);
@@ -75,10 +145,15 @@ public final class Simulator implements HttpHandler {
         String path = exchange.request().path();
         Consumer<Exchange> route = routes.get(path);
         try {
+            peers.requireForUs(exchange.request());
+            String skuPath = skuRoutes.keySet().stream()
+                    .filter(start -> path.startsWith(start) && !path.equals(start))
+                    .findAny()
+                    .orElse(null);
             if (route != null) {
                 route.accept(exchange);
-            } else if (path.startsWith(STOCK) && path.length() > STOCK.length()) {
-                controls.stock(exchange, path.substring(STOCK.length()));
+            } else if (skuPath != null) {
+                Objects.requireNonNull(skuRoutes.get(skuPath)).accept(exchange, path.substring(skuPath.length()));
             } else {
                 exchange.respond(Answers.problem(
                         404,

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import larkspur.transport.Http2Client;
+import larkspur.transport.HttpClient;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 
@@ -31,7 +33,8 @@ public final class SimulatorServer implements AutoCloseable {
 
     /** Returns once it serves. Port 0 takes a free one. */
     public static SimulatorServer start(
-            Provider provider, Path dataDir, InetSocketAddress address, RandomGenerator random) throws IOException {
+            Provider provider, Regions regions, Path dataDir, InetSocketAddress address, RandomGenerator random)
+            throws IOException {
         NettyLoop sockets = new NettyLoop("http", FLUSH_GAP);
         NettyLoop logic = new NettyLoop(provider.toString());
         NettyLoop parser = new NettyLoop("parser");
@@ -39,7 +42,16 @@ public final class SimulatorServer implements AutoCloseable {
         RocksStore store = null;
         try {
             store = new RocksStore(dataDir, logic);
-            Simulator simulator = new Simulator(provider, store, logic, InstantSource.system(), random);
+            Simulator simulator = new Simulator(
+                    provider,
+                    regions,
+                    regions.urls().stream()
+                            .<HttpClient>map(url -> new Http2Client(logic, url))
+                            .toList(),
+                    store,
+                    logic,
+                    InstantSource.system(),
+                    random);
             HttpServer http =
                     HttpServer.start(sockets, address, MOST_BODY_BYTES, new Handoff(sockets, parser, logic, simulator));
             return new SimulatorServer(loops, store, http);

@@ -16,6 +16,8 @@ public interface Store {
         KEYS,
         /** Free units by SKU. */
         STOCK,
+        /** What regions have told each other about stock. */
+        COUNTERS,
         TOTALS
     }
 

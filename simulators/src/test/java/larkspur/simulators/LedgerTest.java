@@ -76,8 +76,8 @@ class LedgerTest {
         new Rig(Provider.PAYMENT, store, 1).authorize("a");
         assertThatThrownBy(() -> new Rig(Provider.WAREHOUSE, store, 1))
                 .hasMessageContaining("belongs to a payment simulator");
-        store.write(sink -> sink.put(Store.Table.TOTALS, new byte[0], "{\"format\":2}".getBytes(UTF_8)), () -> {});
-        assertThatThrownBy(() -> new Rig(Provider.PAYMENT, store, 1)).hasMessageContaining("format 2");
+        store.write(sink -> sink.put(Store.Table.TOTALS, new byte[0], "{\"format\":9}".getBytes(UTF_8)), () -> {});
+        assertThatThrownBy(() -> new Rig(Provider.PAYMENT, store, 1)).hasMessageContaining("format 9");
     }
 
     /** Shows a batch at once, and confirms it when the test says so. */

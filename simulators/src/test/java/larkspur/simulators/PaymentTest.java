@@ -79,7 +79,7 @@ class PaymentTest {
     void namesWhatIsWrongWithACall() {
         assertThat(payment.authorize(null).detail()).contains("Idempotency-Key");
         assertThat(payment.authorize("k".repeat(256)).detail()).contains("255");
-        assertThat(payment.call("capture", "o1", "k", "'of':'a','currency':'USD'")
+        assertThat(payment.call("capture", "o1", "k", "'customer':'c1','of':'a','currency':'USD'")
                         .detail())
                 .contains("amount");
         assertThat(payment.call("capture", "o1", "k", "'amount':1.5").detail()).isEqualTo("amount has the wrong type");
@@ -92,10 +92,10 @@ class PaymentTest {
     }
 
     @Test
-    void keepsOddTextAsItCame() {
+    void keepsAllTextThatUtf8CanHold() {
         payment.authorize("o\\n\\ud800 é", "a", "tok_\\udc00😀");
         assertThat(payment.ledger())
                 .singleElement()
-                .satisfies(line -> assertThat(line.get("order").asString()).isEqualTo("o\n" + (char) 0xd800 + " é"));
+                .satisfies(line -> assertThat(line.get("order").asString()).isEqualTo("o\n? é"));
     }
 }

@@ -93,11 +93,11 @@ final class Rig {
     }
 
     Sent capture(String key, String of) {
-        return call("capture", "o1", key, "'of':'" + of + "','amount':3998,'currency':'USD'");
+        return call("capture", "o1", key, "'customer':'c1','of':'" + of + "','amount':3998,'currency':'USD'");
     }
 
     Sent undo(String operation, String key, String of) {
-        return call(operation, "o1", key, "'of':'" + of + "'");
+        return call(operation, "o1", key, "'customer':'c1','of':'" + of + "'");
     }
 
     Sent lookup() {
@@ -134,6 +134,7 @@ final class Rig {
     static final class Sent implements Exchange {
         private final HttpRequest request;
         private Runnable onAbandoned = () -> {};
+        Runnable onAnswer = () -> {};
         HttpResponse response;
         boolean connectionClosed;
 
@@ -187,6 +188,7 @@ final class Rig {
         public void respond(HttpResponse answer) {
             assertThat(response).as("an earlier answer").isNull();
             response = answer;
+            onAnswer.run();
         }
 
         @Override

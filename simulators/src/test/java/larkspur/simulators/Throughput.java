@@ -66,11 +66,11 @@ final class Throughput {
         String customer = "\"customer\":\"c" + random.nextInt(40_000_000) + "\",";
         String sku = "\"SKU-" + random.nextInt(1_000_000) + "\"";
         if (payment) {
-            String money = head + "\"amount\":" + random.nextInt(20_000) + ",\"currency\":\"USD\",";
+            String money = head + customer + "\"amount\":" + random.nextInt(20_000) + ",\"currency\":\"USD\",";
             call(
                     "authorize",
                     key,
-                    money + customer + "\"payment_token\":\"tok_" + id().substring(14) + "\",\"skus\":[" + sku + "]}",
+                    money + "\"payment_token\":\"tok_" + id().substring(14) + "\",\"skus\":[" + sku + "]}",
                     () -> call("capture", id(), money + "\"of\":\"" + key + "\"}", () -> {}));
         } else {
             String basket = head + customer + "\"lines\":[{\"sku\":" + sku + ",\"quantity\":1}]";

@@ -76,7 +76,10 @@ class WarehouseTest {
         reserve("r", line("A", 1), line("SALE-1", 1));
         warehouse.faults("{'fault':'refuse','match':'SALE'}");
         assertThat(warehouse.undo("release", "u", "r").status()).isEqualTo(503);
-        assertThat(warehouse.call("release", "o2", "u2", "'of':'x'").status()).isEqualTo(200);
+        assertThat(warehouse
+                        .call("release", "o2", "u2", "'customer':'c1','of':'x'")
+                        .status())
+                .isEqualTo(200);
     }
 
     @Test

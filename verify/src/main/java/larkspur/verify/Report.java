@@ -48,7 +48,19 @@ final class Report {
                 .filter(each -> each.result() == Verdict.Result.BROKEN)
                 .map(each -> each.promise().name())
                 .toList();
-        line(out, "%s", broken.isEmpty() ? "PASS: every judged promise holds" : "FAIL: " + String.join(", ", broken));
+        if (verdict.part().of() == 1) {
+            line(
+                    out,
+                    "%s",
+                    broken.isEmpty() ? "PASS: every judged promise holds" : "FAIL: " + String.join(", ", broken));
+        } else if (broken.isEmpty()) {
+            line(
+                    out,
+                    "Nothing is broken in part %s. Only `verify --merge` of all parts gives the verdict",
+                    verdict.part());
+        } else {
+            line(out, "FAIL in part %s: %s", verdict.part(), String.join(", ", broken));
+        }
         return out.toString();
     }
 
@@ -57,6 +69,7 @@ final class Report {
                 .createObjectNode()
                 .put("v", JSON_VERSION)
                 .put("ok", verdict.holds())
+                .put("part", verdict.part().toString())
                 .put("histories", verdict.histories())
                 .putPOJO("orders", verdict.orders())
                 .put("resolved", verdict.resolved())

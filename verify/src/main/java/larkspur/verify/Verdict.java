@@ -2,11 +2,13 @@ package larkspur.verify;
 
 import java.util.List;
 import java.util.Map;
+import larkspur.load.Part;
 import larkspur.verify.checks.Promise;
 
 /**
  * What a verification found.
  *
+ * @param part unless it is the whole, what needs sums over all customers is not yet judged
  * @param orders how many of the histories' orders ended in each status
  * @param resolved how many of those were found by reading, since no 202 ever named them
  * @param placedByHand likewise for orders that no history explains
@@ -14,6 +16,7 @@ import larkspur.verify.checks.Promise;
  * @param notes limits of the evidence
  */
 public record Verdict(
+        Part part,
         int histories,
         Map<String, Long> orders,
         long resolved,

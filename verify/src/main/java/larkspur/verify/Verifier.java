@@ -3,16 +3,15 @@ package larkspur.verify;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import larkspur.load.Part;
 import larkspur.load.Target;
 import larkspur.load.history.History;
 import larkspur.load.v1.Event;
-import larkspur.verify.checks.Census;
-import larkspur.verify.checks.Findings;
-import larkspur.verify.checks.Judge;
-import larkspur.verify.checks.Promise;
+import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.gather.Gatherer;
 import org.jspecify.annotations.Nullable;
@@ -42,32 +41,56 @@ public record Verifier(
      * @throws IOException if there can be no verdict, with a message for the user: there is no history, or the cluster or a
      *     simulator can't be reached
      */
-    public Verdict verify(Target target, Consumer<String> progress) throws IOException, InterruptedException {
+    public Verdict verify(Target target, Consumer<String> progress) throws IOException {
+        return Merge.whole(List.of(examine(target, Part.WHOLE, progress)));
+    }
+
+    /** Does all of the work for one part's customers, and needs only their histories. */
+    PartReport examine(Target target, Part part, Consumer<String> progress) throws IOException {
         List<History> histories = History.all(target.historyDir());
         if (histories.isEmpty()) {
             throw new IOException("No history in " + target.historyDir() + ". Record one with `larkspur load`");
         }
-        try (Gatherer gatherer = new Gatherer(target, histories)) {
+        requireCover(histories, part);
+        try (Gatherer gatherer = new Gatherer(target, part, histories)) {
             Terms terms = terms(gatherer, histories);
-            Judge judge = gatherer.judge(terms, patience, progress);
-            Findings findings = judge.conclude();
-            if (findings.checked(Promise.P17) == 0) {
-                throw new IOException("The histories in " + target.historyDir() + " hold no orders to check");
-            }
-            Census census = judge.census();
-            return new Verdict(
-                    histories.size(),
-                    census.recorded(),
-                    census.resolved(),
-                    census.byHand(),
-                    Stream.of(Promise.values())
-                            .map(promise -> line(promise, findings, terms))
-                            .toList(),
-                    notes(histories, gatherer.untraced()));
+            Tally tally = gatherer.judge(terms, patience, progress);
+            return new PartReport(
+                    PartReport.FORMAT,
+                    part,
+                    this,
+                    terms.backlogLimit(),
+                    histories.stream()
+                            .map(history -> history.folder().getFileName().toString())
+                            .collect(Collectors.toSet()),
+                    histories.stream().map(history -> history.run().getSeed()).collect(Collectors.toSet()),
+                    notes(histories, gatherer.untraced()),
+                    tally);
         }
     }
 
-    private Terms terms(Gatherer gatherer, List<History> histories) throws IOException, InterruptedException {
+    boolean judgesLike(Verifier other) {
+        return equals(new Verifier(patience, other.clockError, other.allowStuck, other.retryBudget));
+    }
+
+    /** Otherwise the rest of a sale's orders would pass as placed by hand, with no request to compare them to. */
+    private static void requireCover(List<History> histories, Part part) throws IOException {
+        for (History history : histories) {
+            BitSet lacking = new BitSet();
+            lacking.set(part.firstBucket(), part.endBucket());
+            histories.stream()
+                    .filter(other -> other.run().getSeed() == history.run().getSeed())
+                    .forEach(other -> lacking.clear(
+                            other.part().firstBucket(), other.part().endBucket()));
+            if (!lacking.isEmpty()) {
+                throw new IOException(
+                        "%s holds part %s of its sale, and other parts' histories are not beside it. Give --part %2$s, or copy them here"
+                                .formatted(history.folder(), history.part()));
+            }
+        }
+    }
+
+    private Terms terms(Gatherer gatherer, List<History> histories) throws IOException {
         JsonNode backlog = gatherer.cluster().path("backlog");
         boolean limitApplies = backlog.path("limit").isNumber()
                 && backlog.path("unanswered_shards").isEmpty()
@@ -101,16 +124,6 @@ public record Verifier(
                 && customers.path("hot_share").asDouble(0) <= 0.01;
     }
 
-    private static Verdict.Line line(Promise promise, Findings findings, Terms terms) {
-        boolean judged = !promise.unit.isEmpty()
-                && (promise != Promise.P8 || terms.backlogLimit() != null)
-                && (promise != Promise.P11 || terms.retryBudget() != null);
-        long violations = findings.violations(promise);
-        Verdict.Result result =
-                violations > 0 ? Verdict.Result.BROKEN : judged ? Verdict.Result.HOLDS : Verdict.Result.NOT_JUDGED;
-        return new Verdict.Line(promise, result, findings.checked(promise), violations, findings.examples(promise));
-    }
-
     private static List<String> notes(List<History> histories, long untraced) {
         List<String> notes = new ArrayList<>();
         notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/verify.md");
@@ -121,7 +134,7 @@ public record Verifier(
             }
         }
         if (untraced > 0) {
-            notes.add("Orders that only calls with no customer and no effect name, and so were not read: " + untraced);
+            notes.add("Ledger lines that name no customer, and so had no effect: " + untraced);
         }
         return notes;
     }

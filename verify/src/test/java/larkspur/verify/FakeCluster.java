@@ -2,6 +2,8 @@ package larkspur.verify;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
@@ -11,13 +13,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
-import larkspur.verify.v1.Call;
 
 /** A node and two simulators that answer from lists. The node says 503 the first time that it is asked anything. */
 final class FakeCluster implements AutoCloseable {
@@ -31,6 +32,9 @@ final class FakeCluster implements AutoCloseable {
     final List<Call> calls = new CopyOnWriteArrayList<>();
     /** Runs once, after the first request whose target has the text. */
     final Map<String, Runnable> after = new ConcurrentHashMap<>();
+
+    /** Of teapots. */
+    volatile int stock = 1_000;
 
     final Set<String> methods = ConcurrentHashMap.newKeySet();
 
@@ -71,6 +75,11 @@ final class FakeCluster implements AutoCloseable {
         if (request.path().equals("/v1/cluster")) {
             return json(200, "{}");
         }
+        if (request.path().equals("/v1/topology")) {
+            return json(
+                    200,
+                    "{\"nodes\":[{\"url\":\"" + url(node) + "\"}],\"shards\":[{\"first_bucket\":0,\"nodes\":[0]}]}");
+        }
         if (asked.add(request.target())) {
             return json(503, "{\"code\":\"unavailable\"}");
         }
@@ -96,21 +105,28 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private HttpResponse simulator(HttpRequest request, boolean money) {
-        return json(
-                200,
-                switch (request.path()) {
-                    case "/sim/stats" -> "{\"calls\":0,\"collapses\":0}";
-                    case "/sim/ledger" ->
-                        calls.stream()
-                                .filter(call -> money
-                                        == Set.of("authorize", "capture", "void")
-                                                .contains(call.getOperation()))
-                                .filter(call -> request.query().isEmpty()
-                                        || request.query().equals("order=" + call.getOrder()))
-                                .map(FakeCluster::line)
-                                .collect(Collectors.joining());
-                    default -> "";
-                });
+        return switch (request.path()) {
+            case "/sim/regions" -> json(200, "{\"own\":0,\"urls\":[]}");
+            case "/sim/stats" -> json(200, "{\"calls\":0,\"collapses\":0}");
+            case "/sim/own/stock-ledger" -> json(200, "{\"v\":1,\"seq\":1,\"sku\":\"TEAPOT\",\"units\":" + stock + "}");
+            default -> HttpResponse.of(200, "application/octet-stream", ledger(request.query(), money));
+        };
+    }
+
+    private byte[] ledger(String query, boolean money) {
+        ByteArrayOutputStream stream = new ByteArrayOutputStream();
+        stream.write(1);
+        for (Call call : calls) {
+            if (money == Set.of("authorize", "capture", "void").contains(call.getOperation())
+                    && (!query.startsWith("order=") || query.equals("order=" + call.getOrder()))) {
+                try {
+                    call.writeDelimitedTo(stream);
+                } catch (IOException impossible) {
+                    throw new AssertionError(impossible);
+                }
+            }
+        }
+        return stream.toByteArray();
     }
 
     private static String order(SeenOrder order) {
@@ -129,28 +145,6 @@ final class FakeCluster implements AutoCloseable {
                         order.getCharge(),
                         order.getTrackingNumber(),
                         time(order.getAcceptedMicros()),
-                        LINES);
-    }
-
-    private static String line(Call call) {
-        return """
-                {"v":1,"seq":%d,"order":"%s","key":"%s","operation":"%s","executed":%b,"result":"%s","status":200,\
-                "tracking_number":"%s","received_at":"%s","executed_at":"%s","contents":{"customer":"%s","of":"%s",\
-                "amount":%d,"currency":"USD","payment_token":"%s",%s}}
-                """.formatted(
-                        call.getSeq(),
-                        call.getOrder(),
-                        call.getKey(),
-                        call.getOperation(),
-                        call.getExecuted(),
-                        call.getResult(),
-                        call.getTrackingNumber(),
-                        time(call.getReceivedMicros()),
-                        time(call.getExecutedMicros()),
-                        call.getCustomer(),
-                        call.getOf(),
-                        call.getAmount(),
-                        call.getPaymentToken(),
                         LINES);
     }
 

@@ -1,10 +1,16 @@
 package larkspur.verify;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import larkspur.load.Part;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
@@ -12,13 +18,14 @@ import larkspur.load.v1.ListPage;
 import larkspur.load.v1.Place;
 import larkspur.load.v1.Read;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Findings;
 import larkspur.verify.checks.Judge;
+import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.Requests;
 import larkspur.verify.evidence.StockSetting;
-import larkspur.verify.v1.Call;
 
 /** One customer's evidence, told event by event. Times are milliseconds, and an exchange takes ten. */
 final class Story {
@@ -172,6 +179,7 @@ final class Story {
     Story did(long at, String operation, UnaryOperator<Call.Builder> change) {
         Call.Builder call = Call.newBuilder()
                 .setSeq(at)
+                .setCustomer("alice")
                 .setOrder(id)
                 .setKey(operation)
                 .setOperation(operation)
@@ -180,11 +188,11 @@ final class Story {
                 .setReceivedMicros((at - 5) * 1_000)
                 .setExecutedMicros(at * 1_000);
         switch (operation) {
-            case "authorize" -> call.setCustomer("alice").setPaymentToken(request.getPaymentToken());
+            case "authorize" -> call.setPaymentToken(request.getPaymentToken());
             case "capture", "void" -> call.setOf("authorize");
             case "release" -> call.setOf("reserve");
             case "unbook" -> call.setOf("book");
-            default -> call.setCustomer("alice").addSkus("TEAPOT").addQuantities(2);
+            default -> call.addSkus("TEAPOT").addQuantities(2);
         }
         if (operation.equals("authorize") || operation.equals("capture")) {
             call.setAmount(3998).setCurrency("USD");
@@ -234,12 +242,26 @@ final class Story {
     }
 
     Judge judge() {
-        Terms terms = new Terms(clockError, allowStuck, retryBudget, limit, replays, stock);
+        Terms terms = new Terms(clockError, allowStuck, retryBudget, limit, replays, List.of(stock));
         Judge part = new Judge(terms);
         part.judge(CustomerEvidence.of("alice", history, audit, calls));
         Judge whole = new Judge(terms);
-        whole.add(part);
+        whole.tally().add(throughAFile(part.tally()));
         return whole;
+    }
+
+    /** As a part's findings reach the merge. */
+    private static Tally throughAFile(Tally tally) {
+        try {
+            Path file = Files.createTempFile("part", ".json");
+            new PartReport(PartReport.FORMAT, Part.WHOLE, Verifier.DEFAULT, null, Set.of(), Set.of(), List.of(), tally)
+                    .write(file);
+            PartReport report = PartReport.read(file);
+            Files.delete(file);
+            return report.tally();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     Findings findings() {

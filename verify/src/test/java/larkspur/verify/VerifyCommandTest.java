@@ -58,6 +58,7 @@ class VerifyCommandTest {
                 .doctor("authorize", call -> call.setCustomer("bob"))
                 .doctor("reserve", call -> call.setCustomer("bob"))
                 .doctor("book", call -> call.setCustomer("bob"))
+                .doctor("capture", call -> call.setCustomer("bob"))
                 .calls);
         cluster.orders.addAll(List.of(
                 confirmed().setId("o3").setCustomer("bob").build(),
@@ -141,7 +142,7 @@ class VerifyCommandTest {
     void failsWithoutTheCluster() throws IOException {
         record(Story.happy());
         assertThat(verify("--storefront-key", "wrong")).isEqualTo(1);
-        assertThat(err.toString()).contains("doesn't take this storefront key");
+        assertThat(err.toString()).contains("does not take the storefront key");
 
         cluster.node.close();
         assertThat(verify("--json")).isEqualTo(1);

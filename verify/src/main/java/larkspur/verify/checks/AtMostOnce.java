@@ -7,13 +7,13 @@ import static larkspur.verify.checks.Promise.P5;
 
 import java.util.List;
 import java.util.Map;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Requests;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.Step;
-import larkspur.verify.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /** P3, P4 and P5: nothing is done twice, for one order or for one client key. */

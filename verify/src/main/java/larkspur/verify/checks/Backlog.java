@@ -9,6 +9,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.Intent;
 import larkspur.verify.evidence.OrderEvidence;
+import org.jspecify.annotations.Nullable;
 
 /**
  * P8: nothing is refused while the backlog is under 90% of its limit. The evidence gives only a ceiling on the backlog,
@@ -57,8 +58,7 @@ final class Backlog {
         other.refusalsBySecond.forEach((second, count) -> refusalsBySecond.merge(second, count, Long::sum));
     }
 
-    void conclude(Terms terms, Findings findings) {
-        Terms.BacklogLimit stated = terms.backlogLimit();
+    void conclude(Terms.@Nullable BacklogLimit stated, Findings findings) {
         if (stated == null) {
             return;
         }

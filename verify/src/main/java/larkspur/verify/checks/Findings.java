@@ -10,58 +10,58 @@ import larkspur.verify.evidence.OrderEvidence;
 public final class Findings {
     private static final int EXAMPLES = 5;
 
-    private static final class Tally {
+    private static final class Count {
         long checked;
         long violations;
         final List<String> examples = new ArrayList<>();
     }
 
-    private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
+    private final Map<Promise, Count> counts = new EnumMap<>(Promise.class);
 
     public long checked(Promise promise) {
-        return tally(promise).checked;
+        return countOf(promise).checked;
     }
 
     public long violations(Promise promise) {
-        return tally(promise).violations;
+        return countOf(promise).violations;
     }
 
     public List<String> examples(Promise promise) {
-        return List.copyOf(tally(promise).examples);
+        return List.copyOf(countOf(promise).examples);
     }
 
     public List<Promise> broken() {
-        return tallies.keySet().stream()
+        return counts.keySet().stream()
                 .filter(promise -> violations(promise) > 0)
                 .toList();
     }
 
     void count(Promise promise, long things) {
-        tally(promise).checked += things;
+        countOf(promise).checked += things;
     }
 
     void flag(Promise promise, OrderEvidence order, String what) {
-        flag(promise, "order " + order.id() + " of " + order.customer() + ": " + what);
+        flag(promise, Words.of(order) + ": " + what);
     }
 
     void flag(Promise promise, String what) {
-        Tally tally = tally(promise);
-        tally.violations++;
-        if (tally.examples.size() < EXAMPLES) {
-            tally.examples.add(what);
+        Count count = countOf(promise);
+        count.violations++;
+        if (count.examples.size() < EXAMPLES) {
+            count.examples.add(what);
         }
     }
 
     void add(Findings other) {
-        other.tallies.forEach((promise, theirs) -> {
-            Tally ours = tally(promise);
+        other.counts.forEach((promise, theirs) -> {
+            Count ours = countOf(promise);
             ours.checked += theirs.checked;
             ours.violations += theirs.violations;
             theirs.examples.stream().limit(EXAMPLES - ours.examples.size()).forEach(ours.examples::add);
         });
     }
 
-    private Tally tally(Promise promise) {
-        return tallies.computeIfAbsent(promise, _ -> new Tally());
+    private Count countOf(Promise promise) {
+        return counts.computeIfAbsent(promise, _ -> new Count());
     }
 }

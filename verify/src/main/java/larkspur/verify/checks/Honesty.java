@@ -7,12 +7,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
 import larkspur.verify.evidence.Step;
-import larkspur.verify.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,28 +11,28 @@ import larkspur.verify.evidence.Walk;
 
 /**
  * Applies every check to customers, one at a time and in any order, and keeps only counts. For one thread: judges that
- * shared out the customers are added up, and then one concludes.
+ * shared out the customers add up their tallies.
  */
 public final class Judge {
     private final Terms terms;
-    private final Findings findings = new Findings();
-    private final Census census = new Census();
-    private final Backlog backlog = new Backlog();
+    private final Tally tally = new Tally();
+    private final Findings findings = tally.findings;
     private final Stock stock;
 
     public Judge(Terms terms) {
         this.terms = terms;
-        this.stock = new Stock(terms.stock());
+        this.stock = new Stock(terms.stock(), tally.sales);
+        terms.replayAllMicros().forEach(tally.unreached::replayed);
     }
 
     public void judge(CustomerEvidence customer) {
         for (OrderEvidence order : customer.orders()) {
-            census.count(order);
+            tally.census.count(order);
             Durability.check(order, findings);
             AtMostOnce.check(order, terms, findings);
             Forward.check(order, terms, findings);
             Waiting.check(order, terms, findings);
-            Replays.check(order, terms, findings);
+            Replays.check(order, terms, tally.unreached, findings);
             Settling.check(order, terms, findings);
             Honesty.check(order, terms, findings);
             OneOrder.check(order, findings);
@@ -50,7 +50,7 @@ public final class Judge {
         List<Walk> walks = Walk.in(customer.exchanges());
         Visibility.check(customer, walks, terms, findings);
         ApiRules.check(customer, walks, terms, findings);
-        backlog.check(customer, terms, findings);
+        tally.backlog.check(customer, terms, findings);
     }
 
     /** P21, as far as a provider's own count shows it. */
@@ -61,23 +61,16 @@ public final class Judge {
         }
     }
 
-    public void add(Judge other) {
-        findings.add(other.findings);
-        census.add(other.census);
-        backlog.add(other.backlog);
-        stock.add(other.stock);
+    public Tally tally() {
+        return tally;
     }
 
-    /** The findings so far, with those that need the sums over all customers. */
+    /** For a judge that has seen all customers. */
     public Findings conclude() {
-        Findings all = new Findings();
-        all.add(findings);
-        stock.conclude(all);
-        backlog.conclude(terms, all);
-        return all;
+        return tally.conclude(terms.clockError(), terms.backlogLimit());
     }
 
     public Census census() {
-        return census;
+        return tally.census;
     }
 }

@@ -4,10 +4,10 @@ import static larkspur.verify.checks.Promise.P9;
 
 import java.util.List;
 import larkspur.load.v1.Exchange;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Intent;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Outcome;
-import larkspur.verify.v1.Call;
 
 /** P9's last clause: "refused, nothing created" is never said of a key that has an order. */
 final class Refusals {

@@ -2,6 +2,7 @@ package larkspur.verify.checks;
 
 import static larkspur.verify.checks.Promise.P13;
 
+import java.util.Comparator;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
@@ -11,14 +12,14 @@ import larkspur.verify.evidence.State;
 final class Replays {
     private Replays() {}
 
-    static void check(OrderEvidence order, Terms terms, Findings findings) {
+    static void check(OrderEvidence order, Terms terms, Unreached unreached, Findings findings) {
         Sighting end = order.end();
         if (end == null) {
             return;
         }
         findings.count(P13, 1);
         if (end.is("stuck")) {
-            checkStillStuck(order, end, terms, findings);
+            checkStillStuck(order, end, terms, unreached, findings);
         }
         for (State state : order.states()) {
             Sighting settled = state.first();
@@ -46,21 +47,21 @@ final class Replays {
         }
     }
 
-    private static void checkStillStuck(OrderEvidence order, Sighting end, Terms terms, Findings findings) {
-        for (State state : order.states()) {
-            for (long replayMicros : terms.replayAllMicros()) {
-                if (state.first().is("stuck")
-                        && state.order().getReplays() == end.order().getReplays()
-                        && terms.before(state.first().answeredMicros(), replayMicros)) {
-                    findings.flag(
-                            P13,
-                            order,
-                            "%s, and the replay of everything that was acknowledged at %s never reached it"
-                                    .formatted(Words.of(state.first()), Words.time(replayMicros)));
-                    return;
-                }
+    private static void checkStillStuck(
+            OrderEvidence order, Sighting end, Terms terms, Unreached unreached, Findings findings) {
+        Sighting since = order.states().stream()
+                .map(State::first)
+                .filter(first -> first.is("stuck")
+                        && first.order().getReplays() == end.order().getReplays())
+                .min(Comparator.comparingLong(Sighting::answeredMicros))
+                .orElse(end);
+        for (long replayMicros : terms.replayAllMicros()) {
+            if (terms.before(since.answeredMicros(), replayMicros)) {
+                findings.flag(P13, order, Words.of(since) + Unreached.missedBy(replayMicros));
+                return;
             }
         }
+        unreached.stuck(order, since);
         if (end.order().getReplays() > 0 && !terms.allowStuck()) {
             findings.flag(P13, order, "it was replayed, and is stuck again: " + Words.of(end.order()));
         }

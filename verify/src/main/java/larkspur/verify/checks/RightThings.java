@@ -6,12 +6,12 @@ import java.util.List;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Requests;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.Step;
-import larkspur.verify.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /** P19: providers are asked for what the shopper asked for, and goods and money move only when the rest is in place. */

@@ -2,11 +2,15 @@ package larkspur.verify.checks;
 
 import static larkspur.verify.checks.Promise.P20;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import larkspur.platform.Buckets;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
@@ -15,7 +19,6 @@ import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
 import larkspur.verify.evidence.Step;
 import larkspur.verify.evidence.StockSetting;
-import larkspur.verify.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +26,24 @@ import org.jspecify.annotations.Nullable;
  * overselling needs more than one order's evidence: a sum for each time that a SKU's stock was set.
  */
 final class Stock {
-    private final Map<String, NavigableMap<Long, StockSetting>> settings = new HashMap<>();
-    /** Units sold while a setting was in force, less those that came back to it from reservations made before it. */
-    private final Map<StockSetting, Long> sold = new HashMap<>();
+    /** The number says which of its SKU's settings it is. */
+    private record Setting(int number, @Nullable Long units) {}
 
-    Stock(List<StockSetting> ledger) {
-        ledger.forEach(setting ->
-                settings.computeIfAbsent(setting.sku(), _ -> new TreeMap<>()).put(setting.seq(), setting));
+    /** By region, SKU and place in that region's ledger. */
+    private final List<Map<String, NavigableMap<Long, Setting>>> settings = new ArrayList<>();
+
+    private final Sales sales;
+
+    Stock(List<List<StockSetting>> ledgers, Sales sales) {
+        this.sales = sales;
+        for (List<StockSetting> ledger : ledgers) {
+            settings.add(new HashMap<>());
+            for (StockSetting line : ledger) {
+                NavigableMap<Long, Setting> ofSku =
+                        settings.getLast().computeIfAbsent(line.sku(), _ -> new TreeMap<>());
+                ofSku.put(line.seq(), new Setting(ofSku.size() + 1, line.units()));
+            }
+        }
     }
 
     void check(OrderEvidence order, Terms terms, Findings findings) {
@@ -40,32 +54,34 @@ final class Stock {
             checkSoldOut(order, terms, findings);
         }
         for (Effect reservation : order.effects(Step.STOCK)) {
-            Requests.units(reservation.made()).forEach((sku, units) -> {
-                StockSetting takenFrom = settingAt(sku, reservation.made());
-                if (takenFrom != null && end != null && end.is("confirmed") && reservation.undo() == null) {
-                    sold.merge(takenFrom, units, Long::sum);
-                }
-                StockSetting returnedTo = reservation.undo() == null ? null : settingAt(sku, reservation.undo());
-                if (returnedTo != null && !returnedTo.equals(takenFrom)) {
-                    sold.merge(returnedTo, -units, Long::sum);
-                }
-            });
+            countSales(order, reservation);
         }
     }
 
-    void add(Stock other) {
-        other.sold.forEach((setting, units) -> sold.merge(setting, units, Long::sum));
+    private void countSales(OrderEvidence order, Effect reservation) {
+        Map<String, NavigableMap<Long, Setting>> ofRegion =
+                settings.get(Buckets.shardOf(Buckets.of(order.customer()), settings.size()));
+        Call made = reservation.made();
+        Call undo = reservation.undo();
+        for (int line = 0; line < made.getQuantitiesCount(); line++) {
+            String sku = made.getSkus(line);
+            NavigableMap<Long, Setting> ofSku = ofRegion.get(sku);
+            if (ofSku == null) {
+                continue;
+            }
+            Map.Entry<Long, Setting> takenFrom = ofSku.floorEntry(made.getSeq());
+            if (undo == null && order.end() != null && order.end().is("confirmed")) {
+                count(sku, takenFrom, made.getQuantities(line));
+            } else if (undo != null && !Objects.equals(takenFrom, ofSku.floorEntry(undo.getSeq()))) {
+                count(sku, ofSku.floorEntry(undo.getSeq()), -made.getQuantities(line));
+            }
+        }
     }
 
-    void conclude(Findings findings) {
-        sold.forEach((setting, units) -> {
-            if (setting.units() != null && units > setting.units()) {
-                findings.flag(
-                        P20,
-                        "%s was set to %d units (stock ledger seq %d), but %d were then confirmed"
-                                .formatted(setting.sku(), setting.units(), setting.seq(), units));
-            }
-        });
+    private void count(String sku, Map.@Nullable Entry<Long, Setting> inForce, long units) {
+        if (inForce != null && inForce.getValue() instanceof Setting(int number, Long stocked) && stocked != null) {
+            sales.count(sku, number, stocked, units);
+        }
     }
 
     private static void checkHeld(OrderEvidence order, Sighting end, Findings findings) {
@@ -101,11 +117,5 @@ final class Stock {
                 return;
             }
         }
-    }
-
-    private @Nullable StockSetting settingAt(String sku, Call call) {
-        NavigableMap<Long, StockSetting> ofSku = settings.get(sku);
-        Map.Entry<Long, StockSetting> inForce = ofSku == null ? null : ofSku.floorEntry(call.getSeq());
-        return inForce == null ? null : inForce.getValue();
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param retryBudget null if unknown, and then P11 is not judged
  * @param backlogLimit null if unknown, and then P8 is not judged
  * @param replayAllMicros when each acknowledged replay of everything was sent
- * @param stock the warehouse's stock ledger
+ * @param stock the stock ledger of each of the warehouse's regions
  */
 public record Terms(
         Duration clockError,
@@ -21,13 +21,17 @@ public record Terms(
         @Nullable Duration retryBudget,
         @Nullable BacklogLimit backlogLimit,
         List<Long> replayAllMicros,
-        List<StockSetting> stock) {
+        List<List<StockSetting>> stock) {
 
     /** The limit, and the cluster's own count of orders, which includes those that the evidence doesn't have. */
     public record BacklogLimit(long orders, long everAccepted) {}
 
     /** Whether the first instant was certainly before the second, whichever clocks told them. */
     boolean before(long earlierMicros, long laterMicros) {
+        return before(earlierMicros, laterMicros, clockError);
+    }
+
+    static boolean before(long earlierMicros, long laterMicros, Duration clockError) {
         return earlierMicros < laterMicros - clockError.toNanos() / 1_000;
     }
 }

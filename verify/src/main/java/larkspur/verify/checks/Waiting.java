@@ -4,10 +4,10 @@ import static larkspur.verify.checks.Promise.P10;
 import static larkspur.verify.checks.Promise.P11;
 
 import java.time.Duration;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
-import larkspur.verify.v1.Call;
 
 /** P10 and P11: an order that waits says so, and is stuck neither long before its budget ends nor long after. */
 final class Waiting {

@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.stream.Collectors;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.v1.Call;
+import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
-import larkspur.verify.v1.Call;
 
 /** Names evidence so that a person can find it in a log or a ledger. Never a payment token. */
 final class Words {
@@ -15,6 +16,10 @@ final class Words {
 
     static String time(long micros) {
         return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
+    }
+
+    static String of(OrderEvidence order) {
+        return "order " + order.id() + " of " + order.customer();
     }
 
     static String of(Exchange exchange) {

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 
 /**
  * All that is known of one customer. Keys and lists are a customer's own, so nearly every promise can be judged from this.

@@ -2,7 +2,7 @@ package larkspur.verify.evidence;
 
 import java.util.ArrayList;
 import java.util.List;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /** A hold, a reservation or a booking. It is live from its execution until it is undone, or expires uncaptured. */

@@ -2,7 +2,7 @@ package larkspur.verify.evidence;
 
 import java.util.Comparator;
 import java.util.List;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,7 @@ import java.util.function.BiPredicate;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Place;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 
 /**
  * Traces one customer's orders to the intents that made them. An order doesn't show its key, so one that no 202 named is

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Place;
-import larkspur.verify.v1.Call;
+import larkspur.simulators.v1.Call;
 
 /** Puts what a shopper asked for and what a provider was asked for into the same terms. */
 public final class Requests {

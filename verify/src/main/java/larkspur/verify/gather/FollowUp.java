@@ -4,19 +4,48 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.Exchange;
+import larkspur.simulators.v1.Call;
+import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
-import larkspur.verify.v1.Call;
 
 /**
- * Looks again at the few orders whose ledger lines and audit don't yet make a whole: one that only a ledger names, or one
- * with an undo on its way that its status doesn't show. The order is always read first and its lines fetched second, so the
+ * Looks again at the few orders of a slice whose ledger lines and audit don't yet make a whole: one that no list showed, or
+ * one with an undo on its way that its status doesn't show. The order is always read first and its lines fetched second, so the
  * ledger is never older than the status that it must bear out.
  */
 final class FollowUp {
+    private static final int LEDGER_REQUESTS_AT_ONCE = 4;
+
+    private record Dossier(
+            String customer, List<Exchange> history, List<Exchange> audit, List<Owed> owed, List<Call> otherCalls) {}
+
+    private static final class Owed {
+        final String customer;
+        final String id;
+        List<Call> calls;
+        Exchange read = Exchange.getDefaultInstance();
+
+        Owed(OrderEvidence order) {
+            customer = order.customer();
+            id = order.id();
+            calls = order.calls();
+        }
+
+        /** True also if there is no such order. */
+        boolean isSettled() {
+            if (read.getOrdersCount() == 0) {
+                return true;
+            }
+            Sighting end = Audit.sighting(read);
+            return OrderEvidence.of(customer, id, List.of(end), end, calls).isAtRest();
+        }
+    }
+
     private final Storefront storefront;
     private final List<Ledger> ledgers;
     private final Patience patience;
+    private final List<Dossier> dossiers = new ArrayList<>();
 
     FollowUp(Storefront storefront, List<Ledger> ledgers, Patience patience) {
         this.storefront = storefront;
@@ -24,36 +53,60 @@ final class FollowUp {
         this.patience = patience;
     }
 
-    /** An order that the audit left open has had all the waiting that it gets. */
-    static boolean isOwed(OrderEvidence order) {
-        Sighting end = order.end();
-        return end == null ? order.sightings().isEmpty() : end.isFinal() && !order.isAtRest();
+    /** Keeps the customer for {@link #run} if any of their orders is owed a look. */
+    boolean takes(CustomerEvidence evidence, List<Exchange> history, List<Exchange> audit) {
+        if (evidence.orders().stream().noneMatch(FollowUp::isOwed)) {
+            return false;
+        }
+        Dossier dossier = new Dossier(evidence.customer(), history, audit, new ArrayList<>(), new ArrayList<>());
+        for (OrderEvidence order : evidence.orders()) {
+            if (isOwed(order)) {
+                dossier.owed.add(new Owed(order));
+            } else {
+                dossier.otherCalls.addAll(order.calls());
+            }
+        }
+        dossiers.add(dossier);
+        return true;
     }
 
-    /** Adds its reads to the audit, and brings the order's calls up to date. */
-    void run(OrderEvidence order, List<Exchange> audit, List<Call> calls) throws IOException, InterruptedException {
-        List<Call> lines = order.calls();
-        while (true) {
-            Exchange read = storefront.read(order.customer(), order.id());
-            Sighting end = read.getOrdersCount() == 0 ? null : new Sighting(read.getOrders(0), read);
-            if (end != null && !isAtRest(order, end, lines)) {
-                lines = new ArrayList<>();
-                for (Ledger ledger : ledgers) {
-                    lines.addAll(ledger.callsOf(order.id()));
-                }
+    /** The evidence of the customers that it took, brought up to date. */
+    List<CustomerEvidence> run() throws IOException, InterruptedException {
+        List<Owed> open = new ArrayList<>();
+        dossiers.forEach(dossier -> open.addAll(dossier.owed));
+        while (!open.isEmpty()) {
+            open.forEach(order -> storefront.read(order.customer, order.id, read -> order.read = read));
+            storefront.finish();
+            open.removeIf(Owed::isSettled);
+            Parallel.each(open, LEDGER_REQUESTS_AT_ONCE, this::fetchCalls);
+            open.removeIf(order -> order.isSettled() || !patience.lastsFor(Audit.sighting(order.read)));
+            if (!open.isEmpty()) {
+                Thread.sleep(Patience.POLL);
             }
-            if (end == null || isAtRest(order, end, lines) || !patience.lastsFor(end)) {
-                audit.add(read);
-                calls.removeIf(call -> call.getOrder().equals(order.id()));
-                calls.addAll(lines);
-                return;
-            }
-            Thread.sleep(Patience.POLL);
+        }
+        return dossiers.stream().map(FollowUp::evidence).toList();
+    }
+
+    /** An order that the audit left open has had all the waiting that it gets. One without an id can't be asked for. */
+    private static boolean isOwed(OrderEvidence order) {
+        Sighting end = order.end();
+        return !order.id().isEmpty() && (end == null || (end.isFinal() && !order.isAtRest()));
+    }
+
+    private void fetchCalls(Owed order) throws IOException {
+        order.calls = new ArrayList<>();
+        for (Ledger ledger : ledgers) {
+            order.calls.addAll(ledger.callsOf(order.customer, order.id));
         }
     }
 
-    private static boolean isAtRest(OrderEvidence order, Sighting end, List<Call> calls) {
-        return OrderEvidence.of(order.customer(), order.id(), List.of(end), end, calls)
-                .isAtRest();
+    private static CustomerEvidence evidence(Dossier dossier) {
+        List<Exchange> audit = new ArrayList<>(dossier.audit);
+        List<Call> calls = new ArrayList<>(dossier.otherCalls);
+        for (Owed order : dossier.owed) {
+            audit.add(order.read);
+            calls.addAll(order.calls);
+        }
+        return CustomerEvidence.of(dossier.customer, dossier.history, audit, calls);
     }
 }

@@ -1,36 +1,40 @@
 package larkspur.verify.gather;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.load.Part;
 import larkspur.load.Target;
 import larkspur.load.history.History;
 import larkspur.load.v1.Exchange;
+import larkspur.platform.Buckets;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Judge;
+import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
-import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.StockSetting;
-import larkspur.verify.v1.Call;
-import larkspur.verify.v1.Dossier;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * Brings each customer's history, audit and ledger lines together. A ledger knows orders and a history knows customers, so
- * the lines go through two sorts on disk: by order, to learn whose they are, and then by customer. The number of slices
- * grows with the evidence, so memory doesn't.
+ * Brings together the history, audit and ledger lines of each customer of one part. Each is sorted on disk, once and unparsed,
+ * into slices of customers. The number of slices grows with the evidence, so memory doesn't.
  */
 public final class Gatherer implements AutoCloseable {
     private static final long HISTORY_BYTES_A_SLICE = 4 << 20;
@@ -38,110 +42,112 @@ public final class Gatherer implements AutoCloseable {
     private static final long HEAP_BYTES_A_WORKER = 128 << 20;
     private static final int MOST_WORKERS = 16;
     private static final int MOST_SLICES = 8_192;
-    private static final int REQUESTS_AT_ONCE = 2_048;
-    /** Stands for the customer of an effect whose calls name none. */
-    private static final String NOBODY = "nobody";
 
+    private interface SliceTask {
+        void run(int slice, Storefront storefront) throws IOException, InterruptedException;
+    }
+
+    private final Target target;
+    private final Part part;
     private final List<History> histories;
-    private final Path scratch;
-    private final Storefront storefront;
     private final Ledger payment;
     private final Ledger warehouse;
+    private final Path scratch;
     private final int workers;
     private final AtomicLong untraced = new AtomicLong();
 
     /** Scratch files go beside the histories: they are of a like size, and hold payment tokens too. */
-    public Gatherer(Target target, List<History> histories) throws IOException {
+    public Gatherer(Target target, Part part, List<History> histories) throws IOException {
+        this.target = target;
+        this.part = part;
         this.histories = histories;
+        this.payment = new Ledger("payment", target.paymentUrl(), part);
+        this.warehouse = new Ledger("warehouse", target.warehouseUrl(), part);
         this.scratch = Files.createTempDirectory(target.historyDir(), ".verify-");
         // For Ctrl-C. The files in it ask later, and so go first.
         scratch.toFile().deleteOnExit();
-        this.storefront = new Storefront(target);
-        this.payment = new Ledger("payment", target.paymentUrl());
-        this.warehouse = new Ledger("warehouse", target.warehouseUrl());
         Runtime jvm = Runtime.getRuntime();
         this.workers =
                 Math.clamp(Math.min(jvm.availableProcessors(), jvm.maxMemory() / HEAP_BYTES_A_WORKER), 1, MOST_WORKERS);
     }
 
-    /** The answer to {@code GET /v1/cluster}. */
-    public JsonNode cluster() throws IOException, InterruptedException {
-        return storefront.describe();
+    /** The answer to {@code GET /v1/cluster}, from the first node that gives it. */
+    public JsonNode cluster() throws IOException {
+        String last = "";
+        for (URI node : target.nodes()) {
+            try (InputStream body =
+                    Http.open(node.resolve("/v1/cluster"), Map.of("authorization", "Bearer " + target.operatorKey()))) {
+                return JsonMapper.shared().readTree(body);
+            } catch (IOException | JacksonException e) {
+                last = node + ": " + e.getMessage();
+            }
+        }
+        throw new IOException("Can't reach the cluster with this operator key. " + last);
     }
 
-    public List<StockSetting> stock() throws IOException, InterruptedException {
+    /** By the warehouse's regions. */
+    public List<List<StockSetting>> stock() throws IOException {
         return warehouse.stock();
     }
 
-    /** Orders that only calls without a customer or an effect name, such as look-ups. They can't be read. */
+    /** Ledger lines that name no customer. None had an effect, since a provider takes only a look-up without one. */
     public long untraced() {
         return untraced.get();
     }
 
     /**
-     * Judges every customer that a history or a ledger names.
+     * Judges every customer of the part that a history or a ledger names.
      *
      * @param wait how long orders may take to come to rest
      */
-    public Judge judge(Terms terms, Duration wait, Consumer<String> progress) throws IOException, InterruptedException {
+    public Tally judge(Terms terms, Duration wait, Consumer<String> progress) throws IOException {
         int slices = slices();
-        Spill<Exchange> history =
-                new Spill<>(scratch.resolve("history"), slices, Exchange.parser(), Exchange::getCustomer);
-        Spill<Exchange> audit = new Spill<>(scratch.resolve("audit"), slices, Exchange.parser(), Exchange::getCustomer);
-        Spill<Call> byOrder = new Spill<>(scratch.resolve("orders"), slices, Call.parser(), Call::getOrder);
-        Spill<Dossier> byCustomer =
-                new Spill<>(scratch.resolve("customers"), slices, Dossier.parser(), Dossier::getCustomer);
+        Spill<Exchange> history = new Spill<>(scratch.resolve("history"), part, slices, Exchange.parser());
+        Spill<Exchange> audit = new Spill<>(scratch.resolve("audit"), part, slices, Exchange.parser());
+        Spill<Call> calls = new Spill<>(scratch.resolve("calls"), part, slices, Call.parser());
         Patience patience = new Patience(wait, terms.allowStuck());
 
         progress.accept("Sorting the histories");
-        Parallel.times(History.PARTITIONS, workers, partition -> {
+        Parallel.each(partitions(), workers, partition -> {
             for (History run : histories) {
-                run.read(partition, history::add);
+                run.read(partition, exchange -> history.add(exchange.toByteArray()));
             }
         });
 
         progress.accept("Reading every order back, and waiting for those still on their way");
-        Audit auditor = new Audit(storefront, patience, REQUESTS_AT_ONCE / workers, audit::add);
-        Parallel.times(slices, workers, slice -> {
-            Map<String, Set<String>> ids = new HashMap<>();
-            Slice<Exchange> recorded = history.read(slice);
-            for (String customer : recorded.keys()) {
-                ids.put(customer, Audit.idsIn(recorded.get(customer)));
-            }
-            auditor.run(ids);
-            ids.forEach((customer, orders) -> orders.forEach(order -> byOrder.add(claim(customer, order))));
-        });
+        eachSlice(
+                slices,
+                (slice, storefront) -> new Audit(storefront, patience, read -> audit.add(read.toByteArray()))
+                        .run(history.read(slice).keys()));
 
         progress.accept("Taking the ledgers");
-        Parallel.each(List.of(payment, warehouse), 2, ledger -> ledger.readAll(workers, byOrder::add));
-        Parallel.times(slices, workers, slice -> {
-            Slice<Call> lines = byOrder.take(slice);
-            for (String order : lines.keys()) {
-                file(lines.get(order), byCustomer);
-            }
-        });
+        List<Ledger> ledgers = List.of(payment, warehouse);
+        Parallel.each(ledgers, ledgers.size(), ledger -> ledger.readAll(calls::add));
 
         progress.accept("Checking");
         patience.keepSomeForTheLedgers();
-        FollowUp followUp = new FollowUp(storefront, List.of(payment, warehouse), patience);
         Judge all = new Judge(terms);
-        Parallel.times(slices, workers, slice -> {
+        eachSlice(slices, (slice, storefront) -> {
             Judge judge = new Judge(terms);
-            join(history.take(slice), audit.take(slice), byCustomer.take(slice), followUp, judge::judge);
+            join(
+                    history.take(slice),
+                    audit.take(slice),
+                    calls.take(slice),
+                    new FollowUp(storefront, ledgers, patience),
+                    judge);
             synchronized (all) {
-                all.add(judge);
+                all.tally().add(judge.tally());
             }
         });
-        all.judgeProvider("payment", payment.stat("collapses"));
-        all.judgeProvider("warehouse", warehouse.stat("collapses"));
-        return all;
+        if (part.number() == 1) {
+            all.judgeProvider("payment", payment.stat("collapses"));
+            all.judgeProvider("warehouse", warehouse.stat("collapses"));
+        }
+        return all.tally();
     }
 
     @Override
     public void close() throws IOException {
-        storefront.close();
-        payment.close();
-        warehouse.close();
         try (Stream<Path> files = Files.list(scratch)) {
             for (Path file : files.toList()) {
                 Files.delete(file);
@@ -150,82 +156,69 @@ public final class Gatherer implements AutoCloseable {
         Files.delete(scratch);
     }
 
-    private int slices() throws IOException, InterruptedException {
+    private List<Integer> partitions() {
+        return IntStream.rangeClosed(
+                        Buckets.shardOf(part.firstBucket(), History.PARTITIONS),
+                        Buckets.shardOf(part.endBucket() - 1, History.PARTITIONS))
+                .boxed()
+                .toList();
+    }
+
+    private int slices() throws IOException {
         long historyBytes = 0;
         for (History run : histories) {
             try (Stream<Path> files = Files.list(run.folder())) {
-                historyBytes += files.mapToLong(file -> file.toFile().length()).sum();
+                historyBytes += files.mapToLong(file -> file.toFile().length()).sum()
+                        * Math.min(run.part().of(), part.of())
+                        / part.of();
             }
         }
-        long calls = payment.stat("calls") + warehouse.stat("calls");
-        return Math.clamp(Math.max(historyBytes / HISTORY_BYTES_A_SLICE, calls / CALLS_A_SLICE), workers, MOST_SLICES);
+        long calls = (payment.stat("calls") + warehouse.stat("calls")) / part.of();
+        // Several for each worker, so that none is long left idle at the end.
+        return Math.clamp(
+                Math.max(historyBytes / HISTORY_BYTES_A_SLICE, calls / CALLS_A_SLICE), 4 * workers, MOST_SLICES);
     }
 
-    /** Says whose an order is. It is sorted along with the order's calls, and has no operation. */
-    private static Call claim(String customer, String order) {
-        return Call.newBuilder().setOrder(order).setCustomer(customer).build();
-    }
-
-    /** The cluster's word on whose an order is goes before the ledger's, so a call for the wrong customer is seen as one. */
-    private void file(List<Call> lines, Spill<Dossier> byCustomer) {
-        Set<String> owners = new HashSet<>();
-        List<Call> calls = new ArrayList<>();
-        for (Call line : lines) {
-            if (line.getOperation().isEmpty()) {
-                owners.add(line.getCustomer());
-            } else {
-                calls.add(line);
+    /** Neighbouring slices are one node's, so workers take them far apart, and keep all the part's nodes busy. */
+    private void eachSlice(int slices, SliceTask task) throws IOException {
+        int stride = Math.ceilDiv(slices, workers);
+        List<Integer> turns = IntStream.range(0, stride * workers)
+                .map(turn -> turn % workers * stride + turn / workers)
+                .filter(slice -> slice < slices)
+                .boxed()
+                .toList();
+        List<Storefront> storefronts = new ArrayList<>();
+        try {
+            while (storefronts.size() < workers) {
+                storefronts.add(new Storefront(target));
             }
+            BlockingQueue<Storefront> idle = new ArrayBlockingQueue<>(workers, false, storefronts);
+            Parallel.each(turns, workers, slice -> {
+                Storefront storefront = idle.take();
+                task.run(slice, storefront);
+                idle.add(storefront);
+            });
+        } finally {
+            storefronts.forEach(Storefront::close);
         }
-        if (owners.isEmpty()) {
-            calls.stream()
-                    .map(Call::getCustomer)
-                    .filter(customer -> !customer.isEmpty())
-                    .findFirst()
-                    .or(() -> calls.stream().filter(Call::getExecuted).findAny().map(_ -> NOBODY))
-                    .ifPresentOrElse(owners::add, untraced::incrementAndGet);
-        }
-        owners.forEach(owner -> byCustomer.add(
-                Dossier.newBuilder().setCustomer(owner).addAllCalls(calls).build()));
     }
 
     private void join(
-            Slice<Exchange> history,
-            Slice<Exchange> audit,
-            Slice<Dossier> dossiers,
-            FollowUp followUp,
-            Consumer<CustomerEvidence> each)
-            throws IOException {
-        Set<String> customers = new HashSet<>(history.keys());
-        customers.addAll(dossiers.keys());
-        List<CustomerEvidence> owed = new ArrayList<>();
+            Slice<Exchange> histories, Slice<Exchange> audits, Slice<Call> calls, FollowUp followUp, Judge judge)
+            throws IOException, InterruptedException {
+        Set<String> customers = new HashSet<>(histories.keys());
+        customers.addAll(calls.keys());
+        if (customers.remove("")) {
+            untraced.addAndGet(calls.get("").size());
+        }
         for (String customer : customers) {
-            CustomerEvidence evidence = CustomerEvidence.of(
-                    customer, history.get(customer), audit.get(customer), callsIn(dossiers.get(customer)));
-            if (evidence.orders().stream().anyMatch(FollowUp::isOwed)) {
-                owed.add(evidence);
-            } else {
-                each.accept(evidence);
+            List<Exchange> history = histories.get(customer);
+            List<Exchange> audit = audits.get(customer);
+            CustomerEvidence evidence = CustomerEvidence.of(customer, history, audit, calls.get(customer));
+            if (!followUp.takes(evidence, history, audit)) {
+                judge.judge(evidence);
             }
         }
-        Collection<CustomerEvidence> followed = new ConcurrentLinkedQueue<>();
-        Parallel.each(owed, REQUESTS_AT_ONCE / workers, evidence -> {
-            String customer = evidence.customer();
-            List<Exchange> reads = audit.get(customer);
-            List<Call> calls = callsIn(dossiers.get(customer));
-            for (OrderEvidence order : evidence.orders()) {
-                if (FollowUp.isOwed(order)) {
-                    followUp.run(order, reads, calls);
-                }
-            }
-            followed.add(CustomerEvidence.of(customer, history.get(customer), reads, calls));
-        });
-        followed.forEach(each);
-    }
-
-    private static List<Call> callsIn(List<Dossier> dossiers) {
-        List<Call> calls = new ArrayList<>();
-        dossiers.forEach(dossier -> calls.addAll(dossier.getCallsList()));
-        return calls;
+        followUp.run().forEach(judge::judge);
     }
 }

@@ -2,55 +2,103 @@ package larkspur.verify.gather;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
-import java.time.Duration;
+import java.net.URLEncoder;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import larkspur.transport.Headers;
-import larkspur.transport.HttpResponse;
+import java.util.stream.IntStream;
+import larkspur.load.Part;
+import larkspur.platform.Buckets;
+import larkspur.simulators.CallStream;
+import larkspur.simulators.Regions;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.StockSetting;
-import larkspur.verify.v1.Call;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.MappingIterator;
 import tools.jackson.databind.json.JsonMapper;
 
-/** One simulator's books. */
-final class Ledger implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
-    private static final int CHUNK_BYTES = 1 << 20;
-    private static final int SILENCE_MILLIS = 60_000;
+/** One provider's books, as far as they concern one part of the customers. Any thread may call it. */
+final class Ledger {
+    private static final int STOCK_LEDGER_VERSION = 1;
+
+    private interface Reading<T> {
+        T from(InputStream body) throws IOException;
+    }
 
     private final String name;
-    private final URI url;
-    private final Servers server;
+    private final URI entrance;
+    private final Part part;
+    private final Regions regions;
 
-    Ledger(String provider, URI url) {
+    /** Any one of a provider's regions names the others. */
+    Ledger(String provider, URI url, Part part) throws IOException {
         this.name = "the " + provider + " simulator";
-        this.url = url;
-        this.server = new Servers(name, List.of(url), 1);
+        this.entrance = url;
+        this.part = part;
+        this.regions = get(url, "/sim/regions", body -> JsonMapper.shared().readValue(body, Regions.class));
     }
 
-    /** A count in {@code /sim/stats}. */
-    long stat(String field) throws IOException, InterruptedException {
-        return json(get("/sim/stats")).path(field).asLong(0);
+    /** A count in {@code /sim/stats}, of all regions together. */
+    long stat(String field) throws IOException {
+        return get(
+                entrance,
+                "/sim/stats",
+                body -> JsonMapper.shared().readTree(body).required(field).asLong());
     }
 
-    List<StockSetting> stock() throws IOException, InterruptedException {
+    /** By region. Those without a customer of the part are left empty. */
+    List<List<StockSetting>> stock() throws IOException {
+        List<List<StockSetting>> byRegion = new ArrayList<>();
+        for (int region = 0; region < regions.count(); region++) {
+            byRegion.add(
+                    regionsOfPart().contains(region)
+                            ? get(url(region), "/sim/own/stock-ledger", Ledger::settings)
+                            : List.of());
+        }
+        return byRegion;
+    }
+
+    List<Call> callsOf(String customer, String order) throws IOException {
+        String target = "/sim/own/calls?order=" + URLEncoder.encode(order, UTF_8);
+        return get(url(regions.of(customer)), target, body -> CallStream.parse(body.readAllBytes()));
+    }
+
+    /** Streams the part's calls, unparsed, to a consumer that one thread for each region calls. */
+    void readAll(Consumer<byte[]> each) throws IOException {
+        String target = "/sim/own/calls?first_bucket=" + part.firstBucket() + "&end_bucket=" + part.endBucket();
+        Parallel.each(
+                regionsOfPart(),
+                regions.count(),
+                region -> get(url(region), target, body -> {
+                    CallStream.read(body, each);
+                    return region;
+                }));
+    }
+
+    private List<Integer> regionsOfPart() {
+        return IntStream.rangeClosed(
+                        Buckets.shardOf(part.firstBucket(), regions.count()),
+                        Buckets.shardOf(part.endBucket() - 1, regions.count()))
+                .boxed()
+                .toList();
+    }
+
+    private URI url(int region) {
+        return regions.count() == 1 ? entrance : regions.urls().get(region);
+    }
+
+    private static List<StockSetting> settings(InputStream body) throws IOException {
         List<StockSetting> settings = new ArrayList<>();
-        for (String text : new String(get("/sim/stock-ledger"), UTF_8).lines().toList()) {
-            JsonNode line = json(text.getBytes(UTF_8));
-            LedgerLine.requireKnown(line.path("v").asInt(0));
+        for (String text : new String(body.readAllBytes(), UTF_8).lines().toList()) {
+            JsonNode line = JsonMapper.shared().readTree(text);
+            if (line.path("v").asInt(0) != STOCK_LEDGER_VERSION) {
+                throw new IOException("its stock ledger is in format " + line.path("v")
+                        + ", and this build reads format " + STOCK_LEDGER_VERSION);
+            }
             settings.add(new StockSetting(
                     line.path("seq").asLong(0),
                     line.path("sku").asString(""),
@@ -59,74 +107,12 @@ final class Ledger implements AutoCloseable {
         return settings;
     }
 
-    List<Call> callsOf(String order) throws IOException, InterruptedException {
-        List<Call> calls = new ArrayList<>();
-        parse(get("/sim/ledger?order=" + Servers.escape(order)), calls::add);
-        return calls;
-    }
-
-    /** Streams the whole ledger to a consumer that several threads call at once, in no particular order. */
-    void readAll(int threads, Consumer<Call> each) throws IOException {
-        // The transport's client hands over whole bodies, and this one runs to gigabytes.
-        URLConnection connection = url.resolve("/sim/ledger").toURL().openConnection(Proxy.NO_PROXY);
-        connection.setConnectTimeout(SILENCE_MILLIS);
-        connection.setReadTimeout(SILENCE_MILLIS);
-        try (InputStream body = new BufferedInputStream(connection.getInputStream())) {
-            Iterator<byte[]> chunks = Stream.generate(() -> wholeLines(body))
-                    .takeWhile(chunk -> chunk.length > 0)
-                    .iterator();
-            Parallel.each(chunks, threads, chunk -> parse(chunk, each));
-        } catch (IOException e) {
-            throw new IOException("Can't take the ledger of %s at %s: %s".formatted(name, url, e.getMessage()), e);
+    private <T> T get(URI server, String target, Reading<T> reading) throws IOException {
+        try (InputStream body = Http.open(server.resolve(target), Map.of())) {
+            return reading.from(body);
+        } catch (IOException | JacksonException e) {
+            throw new IOException(
+                    "Can't read %s: GET %s: %s".formatted(name, server.resolve(target), e.getMessage()), e);
         }
-    }
-
-    @Override
-    public void close() {
-        server.close();
-    }
-
-    private static byte[] wholeLines(InputStream body) {
-        try {
-            ByteArrayOutputStream chunk = new ByteArrayOutputStream(CHUNK_BYTES + 4096);
-            chunk.write(body.readNBytes(CHUNK_BYTES));
-            for (int next = body.read(); next >= 0 && next != '\n'; next = body.read()) {
-                chunk.write(next);
-            }
-            return chunk.toByteArray();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private void parse(byte[] lines, Consumer<Call> each) throws IOException {
-        try (MappingIterator<LedgerLine> in = LedgerLine.READER.readValues(lines)) {
-            while (in.hasNextValue()) {
-                each.accept(in.nextValue().toCall());
-            }
-        } catch (JacksonException e) {
-            throw unreadable(e);
-        }
-    }
-
-    private byte[] get(String target) throws IOException, InterruptedException {
-        HttpResponse response = server.get("", target, Headers.NONE, PATIENCE).response();
-        if (response.status() != 200) {
-            throw new IOException("%s%s answered %d; is that %s?".formatted(url, target, response.status(), name));
-        }
-        return response.body();
-    }
-
-    private JsonNode json(byte[] text) throws IOException {
-        try {
-            return JsonMapper.shared().readTree(text);
-        } catch (JacksonException e) {
-            throw unreadable(e);
-        }
-    }
-
-    /** The parser's own message may quote a payment token. */
-    private IOException unreadable(JacksonException cause) {
-        return new IOException("The books of " + name + " are not the JSON that this build reads", cause);
     }
 }

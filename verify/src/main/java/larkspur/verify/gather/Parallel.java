@@ -7,7 +7,6 @@ import java.util.Iterator;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Works through items on a bounded number of virtual threads. The first failure stops them all, and is thrown. */
@@ -18,21 +17,14 @@ final class Parallel {
 
     private Parallel() {}
 
-    static void times(int count, int threads, Task<Integer> task) throws IOException {
-        each(IntStream.range(0, count).iterator(), Math.min(count, threads), task);
-    }
-
     static <T> void each(Collection<T> items, int threads, Task<T> task) throws IOException {
-        each(items.iterator(), Math.min(items.size(), threads), task);
-    }
-
-    static <T> void each(Iterator<T> items, int threads, Task<T> task) throws IOException {
+        Iterator<T> left = items.iterator();
         AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
         try (ExecutorService pool = Executors.newVirtualThreadPerTaskExecutor()) {
-            for (int i = 0; i < threads; i++) {
+            for (int i = 0; i < Math.min(items.size(), threads); i++) {
                 pool.execute(() -> {
                     try {
-                        for (T item = next(items); item != null && failure.get() == null; item = next(items)) {
+                        for (T item = next(left); item != null && failure.get() == null; item = next(left)) {
                             task.run(item);
                         }
                     } catch (Throwable e) {
@@ -41,14 +33,21 @@ final class Parallel {
                 });
             }
         }
-        switch (failure.get()) {
-            case null -> {}
-            case IOException e -> throw e;
-            case UncheckedIOException e -> throw e.getCause();
+        Throwable thrown = failure.get();
+        if (thrown != null) {
+            throw asThrown(thrown);
+        }
+    }
+
+    /** Another thread's failure, for this one to throw. An unchecked one is thrown here. */
+    static IOException asThrown(@Nullable Throwable failure) {
+        return switch (failure) {
+            case IOException e -> e;
+            case UncheckedIOException e -> new IOException(String.valueOf(e.getCause()), e);
             case Error e -> throw e;
             case RuntimeException e -> throw e;
-            case Throwable e -> throw new IOException("Interrupted", e);
-        }
+            case null, default -> new IOException("Interrupted", failure);
+        };
     }
 
     private static <T> @Nullable T next(Iterator<T> items) {

@@ -2,36 +2,38 @@ package larkspur.verify.gather;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdInputStream;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.function.Function;
+import larkspur.load.Part;
 import larkspur.platform.Buckets;
+import larkspur.simulators.CallStream;
 
 /**
- * Records on disk, split into slices by a key, so that all the records of one key can be read back with only a slice in
- * memory. Any thread may add. Those of one key come back in the order in which they were added.
+ * Encoded records on disk, split into slices by customer, so that all of one customer's can be read back with only a slice in
+ * memory. A slice is a range of a part's buckets. Any thread may add, and a customer's records come back in that order.
  */
 final class Spill<T extends MessageLite> {
     private static final int BUFFERED_BYTES = 32 << 20;
 
     private final Path stem;
+    private final Part part;
     private final Parser<T> parser;
-    private final Function<T, String> key;
     private final ByteArrayOutputStream[] buffers;
 
-    Spill(Path stem, int slices, Parser<T> parser, Function<T, String> key) {
+    /** Takes messages whose first field is the customer. */
+    Spill(Path stem, Part part, int slices, Parser<T> parser) {
         this.stem = stem;
+        this.part = part;
         this.parser = parser;
-        this.key = key;
         this.buffers = new ByteArrayOutputStream[slices];
         Arrays.setAll(buffers, _ -> new ByteArrayOutputStream());
         for (int slice = 0; slice < slices; slice++) {
@@ -39,23 +41,25 @@ final class Spill<T extends MessageLite> {
         }
     }
 
-    void add(T record) {
-        String under = key.apply(record);
-        int size = CodedOutputStream.computeStringSizeNoTag(under) + CodedOutputStream.computeMessageSizeNoTag(record);
-        byte[] entry = new byte[size];
-        int slice = Buckets.shardOf(Buckets.of(under), buffers.length);
-        try {
-            CodedOutputStream out = CodedOutputStream.newInstance(entry);
-            out.writeStringNoTag(under);
-            out.writeMessageNoTag(record);
-            synchronized (buffers[slice]) {
-                buffers[slice].writeBytes(entry);
+    /** Drops a record of another part. */
+    void add(byte[] record) {
+        int place = Buckets.of(CallStream.customerOf(record, 0, record.length)) - part.firstBucket();
+        int buckets = part.endBucket() - part.firstBucket();
+        if (place < 0 || place >= buckets) {
+            return;
+        }
+        int slice = (int) ((long) place * buffers.length / buckets);
+        synchronized (buffers[slice]) {
+            buffers[slice].writeBytes(
+                    ByteBuffer.allocate(Integer.BYTES).putInt(record.length).array());
+            buffers[slice].writeBytes(record);
+            try {
                 if (buffers[slice].size() >= BUFFERED_BYTES / buffers.length) {
                     flush(slice);
                 }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

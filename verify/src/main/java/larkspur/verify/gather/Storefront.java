@@ -2,149 +2,157 @@ package larkspur.verify.gather;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import larkspur.client.ApiRequests;
+import larkspur.client.ClientException;
+import larkspur.client.Router;
+import larkspur.client.Try;
 import larkspur.load.Target;
+import larkspur.load.history.Micros;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.Read;
-import larkspur.platform.Buckets;
-import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import larkspur.transport.NettyLoop;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Reads the cluster's orders, and records each answer as a load would. It can send nothing but GETs. */
+/**
+ * One worker's way to read the cluster's orders, recording each answer as a load would. It can send nothing but GETs.
+ * The worker queues requests and then waits in {@link #finish}, while callbacks run on this object's loop and may queue more.
+ * So no thread is woken for a request, and a node gets them in few packets.
+ */
 final class Storefront implements AutoCloseable {
     private static final int PAGE = 100;
-    private static final int THREADS = 4;
-    private static final Duration FIRST_CONTACT = Duration.ofSeconds(3);
+    /** Enough to fill a node's tick, and too few for several workers together to make it shed load. */
+    private static final int IN_FLIGHT = 128;
+
+    private static final Duration FLUSH_GAP = Duration.ofMillis(1);
     /** Outlasts an election or a restart. */
     private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-    private final Servers nodes;
-    private final Headers storefront;
-    private final Headers operator;
-    /** By shard. Asking the leader only saves a hop, so this may be stale or empty. */
-    private volatile Map<Integer, String> leaders = Map.of();
+    private record Query(HttpRequest request, Exchange.Builder exchange, Consumer<Exchange> then) {}
 
-    Storefront(Target target) {
-        nodes = new Servers("the cluster", target.nodes(), THREADS);
-        storefront = Headers.of("authorization", "Bearer " + target.storefrontKey());
-        operator = Headers.of("authorization", "Bearer " + target.operatorKey());
-    }
+    private final NettyLoop loop = new NettyLoop("verify", FLUSH_GAP);
+    private final ApiRequests requests;
+    private final Router router;
+    /** Holds at most a slice's requests. */
+    private final Deque<Query> queued = new ArrayDeque<>();
 
-    /** The cluster's account of itself. It is asked first, so a cluster that is down is reported at once. */
-    JsonNode describe() throws IOException, InterruptedException {
-        Servers.Answer answer = nodes.get("", "/v1/cluster", operator, FIRST_CONTACT);
+    private CompletableFuture<Storefront> finished = new CompletableFuture<>();
+    private int inFlight;
+
+    Storefront(Target target) throws IOException {
+        requests = new ApiRequests(target.storefrontKey());
         try {
-            JsonNode cluster = JsonMapper.shared().readTree(body(answer, "operator"));
-            leaders = leadersIn(cluster.path("nodes"));
-            return cluster;
-        } catch (JacksonException e) {
-            throw unreadable(answer, e);
+            router = Router.connect(loop, target.nodes(), requests);
+        } catch (ClientException e) {
+            loop.close();
+            throw new IOException(e.getMessage(), e);
         }
     }
 
-    /** Has no order if the cluster says that there is none. */
-    Exchange read(String customer, String id) throws IOException, InterruptedException {
-        Servers.Answer answer =
-                nodes.get(leaderOf(customer), ordersOf(customer) + "/" + Servers.escape(id), storefront, PATIENCE);
-        Exchange.Builder exchange =
-                record(customer, answer).setRead(Read.newBuilder().setOrderId(id));
-        // A ledger may name a customer or an order that the API could never have had.
-        if (answer.response().status() == 404 || answer.response().status() == 400) {
-            return exchange.build();
-        }
+    /** The exchange has no order if the cluster says that there is none. */
+    void read(String customer, String id, Consumer<Exchange> then) {
+        queue(
+                customer,
+                requests.read(customer, id),
+                Exchange.newBuilder().setRead(Read.newBuilder().setOrderId(id)),
+                then);
+    }
+
+    void page(String customer, String cursor, Consumer<Exchange> then) {
+        ListPage.Builder page =
+                ListPage.newBuilder().setLimit(PAGE).setCursor(cursor).setWalk(-1);
+        queue(
+                customer,
+                requests.list(customer, PAGE, cursor),
+                Exchange.newBuilder().setList(page),
+                then);
+    }
+
+    /** Returns once every queued request has had its callback. After it has thrown, only closing is left. */
+    void finish() throws IOException, InterruptedException {
+        finished = new CompletableFuture<>();
+        loop.execute(this::sendMore);
         try {
-            return exchange.addOrders(OrderJson.order(body(answer, "storefront")))
-                    .build();
-        } catch (JacksonException e) {
-            throw unreadable(answer, e);
+            finished.get();
+        } catch (ExecutionException e) {
+            throw Parallel.asThrown(e.getCause());
         }
-    }
-
-    /** Every page. */
-    List<Exchange> list(String customer) throws IOException, InterruptedException {
-        List<Exchange> pages = new ArrayList<>(1);
-        Set<String> cursors = new HashSet<>();
-        // A cursor that comes round again ends the walk, whose repeats the checks then find.
-        for (String cursor = ""; cursors.add(cursor); cursor = pages.getLast().getNextCursor()) {
-            String query = "?limit=" + PAGE + (cursor.isEmpty() ? "" : "&cursor=" + Servers.escape(cursor));
-            Servers.Answer answer = nodes.get(leaderOf(customer), ordersOf(customer) + query, storefront, PATIENCE);
-            Exchange.Builder page = record(customer, answer)
-                    .setList(ListPage.newBuilder()
-                            .setLimit(PAGE)
-                            .setCursor(cursor)
-                            .setWalk(-1));
-            try {
-                OrderJson.page(body(answer, "storefront"), page);
-            } catch (JacksonException e) {
-                throw unreadable(answer, e);
-            }
-            pages.add(page.build());
-        }
-        return pages;
     }
 
     @Override
     public void close() {
-        nodes.close();
+        router.close();
+        loop.close();
     }
 
-    private String leaderOf(String customer) {
-        return leaders.getOrDefault(Buckets.shardOf(Buckets.of(customer), leaders.size()), "");
+    /** The last queued goes first, so a customer is finished while the node still has their rows at hand. */
+    private void queue(String customer, HttpRequest request, Exchange.Builder exchange, Consumer<Exchange> then) {
+        queued.push(new Query(request, exchange.setCustomer(customer), then));
     }
 
-    private static Map<Integer, String> leadersIn(JsonNode nodes) {
-        Map<Integer, String> leaders = new HashMap<>();
-        for (JsonNode node : nodes) {
-            for (JsonNode replica : node.path("replicas")) {
-                String group = replica.path("service").asString("");
-                // Intake has a group of its own only if it is confined.
-                if (group.equals("intake")
-                        || (group.equals("orders")
-                                && !leaders.containsKey(replica.path("shard").asInt(0)))) {
-                    JsonNode leader = nodes.path(replica.path("leader").asInt(-1));
-                    leaders.put(
-                            replica.path("shard").asInt(0), leader.path("url").asString(""));
-                }
-            }
+    private void sendMore() {
+        for (; inFlight < IN_FLIGHT && !queued.isEmpty(); inFlight++) {
+            send(queued.pop(), loop.nanoTime() + PATIENCE.toNanos());
         }
-        return leaders;
+        if (inFlight == 0) {
+            finished.complete(this);
+        }
     }
 
-    private static String ordersOf(String customer) {
-        return "/v1/customers/" + Servers.escape(customer) + "/orders";
+    private void send(Query query, long giveUpNanos) {
+        router.send(query.exchange.getCustomer(), query.request, Router.TIMEOUT, tried -> {
+            if (!tried.last() || finished.isDone()) {
+                return;
+            }
+            if (tried.problem() != null && tried.problem().undecided() && loop.nanoTime() - giveUpNanos < 0) {
+                send(query, giveUpNanos);
+                return;
+            }
+            try {
+                query.then.accept(record(query, tried));
+            } catch (IOException | RuntimeException e) {
+                finished.completeExceptionally(e);
+                return;
+            }
+            inFlight--;
+            sendMore();
+        });
     }
 
-    private static Exchange.Builder record(String customer, Servers.Answer answer) {
-        return Exchange.newBuilder()
-                .setCustomer(customer)
-                .setNode(answer.from().toString())
-                .setSentMicros(answer.sentMicros())
-                .setAnsweredMicros(answer.answeredMicros())
-                .setHttpStatus(answer.response().status());
-    }
-
-    private static byte[] body(Servers.Answer answer, String whose) throws IOException {
-        HttpResponse response = answer.response();
-        return switch (response.status()) {
-            case 200 -> response.body();
-            case 401, 403 -> throw new IOException(answer.from() + " doesn't take this " + whose + " key");
-            default ->
-                throw new IOException(
-                        "%s answered a read with %d %s".formatted(answer.from(), response.status(), response.text()));
-        };
-    }
-
-    private static IOException unreadable(Servers.Answer answer, JacksonException cause) {
-        return new IOException(answer.from() + " gave an unreadable answer: " + cause.getOriginalMessage(), cause);
+    private Exchange record(Query query, Try tried) throws IOException {
+        long nowMicros = Micros.now();
+        Exchange.Builder exchange = query.exchange
+                .setNode(tried.node())
+                .setSentMicros(nowMicros - (loop.nanoTime() - tried.sentNanos()) / 1_000)
+                .setAnsweredMicros(nowMicros);
+        int status = tried.result() instanceof HttpResponse response ? response.status() : 0;
+        exchange.setHttpStatus(status);
+        // A ledger may name a customer or an order that the API could never have had.
+        if (exchange.hasRead() && (status == 404 || status == 400)) {
+            return exchange.build();
+        }
+        if (status != 200) {
+            throw new IOException("Can't read from the cluster: GET %s%s: %s"
+                    .formatted(tried.node(), query.request.target(), tried.problem()));
+        }
+        byte[] body = ((HttpResponse) tried.result()).body();
+        try {
+            if (exchange.hasRead()) {
+                exchange.addOrders(OrderJson.order(body));
+            } else {
+                OrderJson.page(body, exchange);
+            }
+        } catch (JacksonException e) {
+            throw new IOException(tried.node() + " gave an unreadable answer: " + e.getOriginalMessage(), e);
+        }
+        return exchange.build();
     }
 }

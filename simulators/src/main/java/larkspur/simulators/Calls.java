@@ -1,0 +1,139 @@
+package larkspur.simulators;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import larkspur.simulators.v1.Call;
+import org.jspecify.annotations.Nullable;
+
+/** Ledger lines to and from their stored form, which is a third of their JSON and much quicker to write and to read. */
+final class Calls {
+    private static final List<String> ADDRESS =
+            List.of("name", "line1", "line2", "city", "region", "postal_code", "country");
+
+    private Calls() {}
+
+    static byte[] encode(LedgerLine line) {
+        Call.Builder call = asked(line.operation(), line.contents())
+                .setSeq(line.seq())
+                .setKey(text(line.key()))
+                .setExecuted(line.executed())
+                .setResult(line.result().toString())
+                .setReceivedMicros(micros(line.receivedAt()))
+                .setExecutedMicros(micros(line.executedAt()))
+                .setAnsweredMicros(micros(line.answeredAt()))
+                .setStatus(requireNonNullElse(line.status(), 0))
+                .setExpiresMicros(micros(line.expiresAt()))
+                .setTrackingNumber(text(line.trackingNumber()))
+                .setReplayed(line.replayed())
+                .setFault(line.fault() == null ? "" : line.fault().toString());
+        if (line.undone() != null) {
+            call.addAllUndone(line.undone());
+        }
+        return call.build().toByteArray();
+    }
+
+    /** The part of a line that its caller decides, but for the key. */
+    static Call.Builder asked(Operation operation, Contents contents) {
+        Call.Builder call = Call.newBuilder()
+                .setOperation(operation.toString())
+                .setOrder(contents.order())
+                .setCustomer(text(contents.customer()))
+                .setOf(text(contents.of()))
+                .setCurrency(text(contents.currency()))
+                .setPaymentToken(text(contents.paymentToken()))
+                .setClose(text(contents.close()));
+        if (contents.amount() != null) {
+            call.setAmount(contents.amount());
+        }
+        if (contents.skus() != null) {
+            contents.skus().forEach(sku -> call.addPaidFor(text(sku)));
+        }
+        if (contents.lines() != null) {
+            for (Contents.Line line : contents.lines()) {
+                if (line != null) {
+                    call.addSkus(text(line.sku())).addQuantities(line.quantity());
+                }
+            }
+        }
+        Map<String, String> address = contents.shipTo();
+        if (address != null) {
+            ADDRESS.forEach(field -> call.addShipTo(text(address.get(field))));
+        }
+        return call;
+    }
+
+    static LedgerLine decode(byte[] stored) {
+        Call call;
+        try {
+            call = Call.parseFrom(stored);
+        } catch (InvalidProtocolBufferException damaged) {
+            throw new IllegalStateException("A stored ledger line is damaged", damaged);
+        }
+        return new LedgerLine(
+                LedgerLine.VERSION,
+                call.getSeq(),
+                call.getOrder(),
+                given(call.getKey()),
+                Fields.named(call.getOperation(), List.of(Operation.values())).orElseThrow(),
+                call.getExecuted(),
+                Fields.named(call.getResult(), List.of(Result.values())).orElseThrow(),
+                time(call.getExpiresMicros()),
+                given(call.getTrackingNumber()),
+                call.getUndoneCount() == 0 ? null : call.getUndoneList(),
+                call.getReplayed(),
+                call.getFault().isEmpty()
+                        ? null
+                        : Fields.named(call.getFault(), List.of(Fault.values())).orElseThrow(),
+                call.getStatus() == 0 ? null : call.getStatus(),
+                Micros.toInstant(call.getReceivedMicros()),
+                Micros.toInstant(call.getExecutedMicros()),
+                time(call.getAnsweredMicros()),
+                contents(call));
+    }
+
+    private static Contents contents(Call call) {
+        Map<String, String> address = new HashMap<>();
+        for (int i = 0; i < call.getShipToCount(); i++) {
+            if (!call.getShipTo(i).isEmpty()) {
+                address.put(ADDRESS.get(i), call.getShipTo(i));
+            }
+        }
+        return new Contents(
+                call.getOrder(),
+                given(call.getCustomer()),
+                given(call.getOf()),
+                call.hasAmount() ? call.getAmount() : null,
+                given(call.getCurrency()),
+                given(call.getPaymentToken()),
+                call.getPaidForCount() == 0 ? null : List.copyOf(call.getPaidForList()),
+                call.getSkusCount() == 0
+                        ? null
+                        : IntStream.range(0, call.getSkusCount())
+                                .mapToObj(i -> new Contents.Line(call.getSkus(i), call.getQuantities(i)))
+                                .toList(),
+                call.getShipToCount() == 0 ? null : address,
+                given(call.getClose()));
+    }
+
+    private static String text(@Nullable String text) {
+        return requireNonNullElse(text, "");
+    }
+
+    private static @Nullable String given(String text) {
+        return text.isEmpty() ? null : text;
+    }
+
+    private static long micros(@Nullable Instant time) {
+        return time == null ? 0 : Micros.of(time);
+    }
+
+    private static @Nullable Instant time(long micros) {
+        return micros == 0 ? null : Micros.toInstant(micros);
+    }
+}

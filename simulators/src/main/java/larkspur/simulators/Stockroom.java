@@ -1,0 +1,33 @@
+package larkspur.simulators;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Says whether a reservation can have all of its units. A warehouse has one count for each SKU, however many its regions. */
+sealed interface Stockroom permits StockKeeper, StockBranch {
+    enum Availability {
+        IN_STOCK,
+        LACKING,
+        /** The keeper didn't answer. */
+        UNKNOWN
+    }
+
+    /**
+     * A branch's report and request. Balances are totals and not changes, so a round makes good whatever became of earlier ones.
+     *
+     * @param number rises, so that a round which was overtaken is not believed
+     * @param setting the number, in the keeper's stock ledger, of the last setting that the branch has
+     * @param balances by SKU, the units released less those reserved in that region since the SKU was last set
+     */
+    record Round(int region, long number, long setting, Map<String, Long> balances, List<Map<String, Long>> baskets) {}
+
+    /** If the branch lacked any settings, the round was ignored. Otherwise {@code granted} has an entry for each basket. */
+    record Reply(List<LedgerLine.StockSet> settings, List<Boolean> granted) {}
+
+    /** Calls back once, now or later. Units that the callback doesn't take from the books stay for others. */
+    void check(Map<String, Long> units, Consumer<Availability> then);
+
+    /** Calls back once this region has every setting so far and the keeper has its releases, or with UNKNOWN. */
+    void catchUp(Consumer<Availability> then);
+}
