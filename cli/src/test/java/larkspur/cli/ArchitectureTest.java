@@ -70,7 +70,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"saga", "api"})
+    @ValueSource(strings = {"saga", "api", "directory"})
     void runtimeLeavesSocketsThreadsAndTimeToTheLoop(String module) {
         forbid(module, USE_SOCKETS.or(USE_THREADS).or(READ_THE_SYSTEM_CLOCK));
     }
