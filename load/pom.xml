@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
-      <artifactId>transport</artifactId>
+      <artifactId>client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -119,10 +119,10 @@ def main(out, workload, rate, duration, *up_options):
         warm_up = Path(__file__).with_name("warm-up.json")
         subprocess.run([*load, f"--workload={warm_up}", f"--rate={int(rate) // 10}"], check=True, capture_output=True)
         histories = out / "cluster/histories"
-        earlier = set(histories.glob("*/series.csv"))
+        earlier = set(histories.glob("*/progress.csv"))
         with open(out / "samples.jsonl", "w") as log, open(out / "load.log", "w") as progress:
             sale = subprocess.Popen([*load, f"--workload={workload}", f"--rate={rate}", f"--duration={duration}"], stderr=progress)
-            samples = watch(sale, cluster, lambda: set(histories.glob("*/series.csv")) - earlier, log)
+            samples = watch(sale, cluster, lambda: set(histories.glob("*/progress.csv")) - earlier, log)
         report(samples, int(rate))
         if len({sample["faults"] for sample in samples}) > 2:
             settling.report(cluster, samples)

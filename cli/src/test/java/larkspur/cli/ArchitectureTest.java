@@ -92,7 +92,7 @@ class ArchitectureTest {
 
     /** A checker that shared the pipeline's code would share its mistakes. */
     @ParameterizedTest
-    @ValueSource(strings = {"simulators", "load", "verify"})
+    @ValueSource(strings = {"simulators", "client", "load", "verify"})
     void outsidersSeeThePipelineOnlyOverHttp(String module) {
         forbid(module, importAnythingBut("simulators", "load", "verify", "client", "platform", "transport"));
     }

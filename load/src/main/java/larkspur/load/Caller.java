@@ -1,44 +1,78 @@
 package larkspur.load;
 
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import larkspur.load.history.HistoryWriter;
+import larkspur.client.ApiRequests;
+import larkspur.client.Router;
+import larkspur.client.Topology;
+import larkspur.client.Try;
 import larkspur.load.v1.Exchange;
-import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+import org.jspecify.annotations.Nullable;
 
-/** Sends a request until it is decided or its tries run out, and records every try. All calls are on the client's loop. */
-record Caller(
-        Client client, Routes routes, Headers bearer, RunClock clock, HistoryWriter history, Meter meter, Stop stop) {
-    /** Before each resend. Together they outlast an election. */
-    private static final List<Integer> PAUSES_MILLIS = List.of(20, 100, 400, 1_500, 4_000);
+/** Sends one lane's requests through the client, and records every try. All calls are on the lane's loop. */
+final class Caller {
+    final Lane lane;
+    final RunClock clock;
+    final Meter meter;
+
+    private final ApiRequests api;
+    private final Consumer<Exchange> history;
+    private @Nullable Topology mapOfLeaders;
+    private List<String> leaders = List.of();
+
+    Caller(Lane lane, ApiRequests api, RunClock clock, Consumer<Exchange> history, Meter meter) {
+        this.lane = lane;
+        this.api = api;
+        this.clock = clock;
+        this.history = history;
+        this.meter = meter;
+    }
 
     /** Hands over the last try. */
-    void call(Exchange.Builder request, String node, Consumer<Exchange> done) {
-        Exchange sent = request.setNode(node).setSentMicros(clock.micros()).build();
-        client.send(node, Requests.toHttp(sent, bearer), Client.TIMEOUT, result -> {
-            Exchange.Builder answered = sent.toBuilder().setAnsweredMicros(clock.micros());
-            Requests.addAnswer(result, answered);
-            Exchange exchange = answered.build();
-            history.add(exchange);
-            meter.tried(exchange);
-            if (Outcome.of(exchange) != Outcome.UNDECIDED) {
+    void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> done) {
+        String customer = request.getCustomer();
+        HttpRequest http = Requests.toHttp(request, api);
+        Consumer<Try> listener = ended -> {
+            Exchange exchange = record(ended.last() ? request : request.clone(), ended);
+            if (ended.last()) {
                 done.accept(exchange);
-                return;
             }
-            routes.doubt(node);
-            int resends = exchange.getResend();
-            if (resends == PAUSES_MILLIS.size() || stop.requested()) {
-                done.accept(exchange);
-                return;
-            }
-            long pause = (long)
-                    (PAUSES_MILLIS.get(resends) * ThreadLocalRandom.current().nextDouble(0.5, 1.5));
-            client.loop().schedule(Duration.ofMillis(pause), () -> {
-                String owner = routes.owner(exchange.getCustomer());
-                call(request.setResend(resends + 1), owner.equals(node) ? routes.otherThan(node) : owner, done);
-            });
-        });
+        };
+        if (throughOtherNode) {
+            lane.router().sendThrough(otherNode(customer), customer, http, listener);
+        } else {
+            lane.router().send(customer, http, Router.TIMEOUT, listener);
+        }
+    }
+
+    private Exchange record(Exchange.Builder request, Try ended) {
+        request.setNode(ended.node())
+                .setResend(ended.resend())
+                .setSentMicros(clock.micros(ended.sentNanos()))
+                .setAnsweredMicros(clock.micros());
+        Requests.addAnswer(ended.result(), request);
+        Exchange exchange = request.build();
+        history.accept(exchange);
+        if (Outcome.of(exchange) != Outcome.SUCCEEDED) {
+            meter.count(exchange.getDueMicros(), Tally.FAILED_TRY + Outcome.cause(exchange));
+        }
+        return exchange;
+    }
+
+    /**
+     * A node that doesn't lead the customer's shard: another of the lane's leaders, or else a follower. With any node at all,
+     * every lane would call every node, and nearly every such request would have a packet to itself.
+     */
+    private String otherNode(String customer) {
+        Topology map = lane.router().topology();
+        if (!map.equals(mapOfLeaders)) {
+            mapOfLeaders = map;
+            leaders = Lane.leaders(map, lane.customers());
+        }
+        List<String> own = map.nodesOf(customer);
+        return leaders.size() > 1
+                ? leaders.get((leaders.indexOf(own.getFirst()) + 1) % leaders.size())
+                : own.get(1 % own.size());
     }
 }

@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import java.util.stream.Stream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
@@ -37,10 +38,10 @@ public final class ClusterOptions {
     @Option(names = "--operator-key", paramLabel = "KEY", description = "Or set LARKSPUR_OPERATOR_KEY.")
     private @Nullable String operatorKey;
 
-    @Option(names = "--payment-url", paramLabel = "URL", description = "The payment simulator.")
+    @Option(names = "--payment-url", paramLabel = "URL", description = "The payment simulator: its regions in order, with commas between.")
     private @Nullable String paymentUrl;
 
-    @Option(names = "--warehouse-url", paramLabel = "URL", description = "The warehouse simulator.")
+    @Option(names = "--warehouse-url", paramLabel = "URL", description = "The warehouse simulator, likewise.")
     private @Nullable String warehouseUrl;
 
     @Option(
@@ -74,12 +75,12 @@ public final class ClusterOptions {
         return key(operatorKey, "operator_key", "LARKSPUR_OPERATOR_KEY");
     }
 
-    public URI paymentUrl() {
-        return url(setting(paymentUrl, "payment_url", "LARKSPUR_PAYMENT_URL"));
+    public List<URI> paymentUrls() {
+        return regions(setting(paymentUrl, "payment_url", "LARKSPUR_PAYMENT_URL"));
     }
 
-    public URI warehouseUrl() {
-        return url(setting(warehouseUrl, "warehouse_url", "LARKSPUR_WAREHOUSE_URL"));
+    public List<URI> warehouseUrls() {
+        return regions(setting(warehouseUrl, "warehouse_url", "LARKSPUR_WAREHOUSE_URL"));
     }
 
     public Path historyDir() {
@@ -90,7 +91,7 @@ public final class ClusterOptions {
 
     /** Everything at once. */
     public Target target() {
-        return new Target(nodes(), storefrontKey(), operatorKey(), paymentUrl(), warehouseUrl(), historyDir());
+        return new Target(nodes(), storefrontKey(), operatorKey(), paymentUrls(), warehouseUrls(), historyDir());
     }
 
     private String key(@Nullable String flag, String field, String variable) {
@@ -133,6 +134,10 @@ public final class ClusterOptions {
                             ? ""
                             : ", at line " + e.getLocation().getLineNr()));
         }
+    }
+
+    private List<URI> regions(String typed) {
+        return Stream.of(typed.split(",", -1)).map(this::url).toList();
     }
 
     private URI url(String typed) {

@@ -1,5 +1,7 @@
 package larkspur.load;
 
+import larkspur.client.Problem;
+import larkspur.client.Router;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -28,7 +30,7 @@ final class Controls {
     private static final Headers JSON = Headers.of("content-type", "application/json");
 
     private final Client control;
-    private final Routes routes;
+    private final Router router;
     private final Target target;
     private final Workload workload;
     private final RunClock clock;
@@ -36,9 +38,9 @@ final class Controls {
     private final Set<Simulator> faulted = EnumSet.noneOf(Simulator.class);
     private final Map<Simulator, ObjectNode> defaults = new EnumMap<>(Simulator.class);
 
-    Controls(Client control, Routes routes, Target target, Workload workload, RunClock clock, HistoryWriter history) {
+    Controls(Client control, Router router, Target target, Workload workload, RunClock clock, HistoryWriter history) {
         this.control = control;
-        this.routes = routes;
+        this.router = router;
         this.target = target;
         this.workload = workload;
         this.clock = clock;
@@ -117,7 +119,7 @@ final class Controls {
         HttpClient.Result result = send(url, "PUT", path, JSON, event.setProvider(provider.word()), body);
         if (Client.status(result) / 100 != 2) {
             throw new LoadException("The %s simulator at %s did not take PUT %s %s: %s"
-                    .formatted(provider.word(), url, path, body, Client.describe(result)));
+                    .formatted(provider.word(), url, path, body, Problem.of(result)));
         }
     }
 
@@ -126,13 +128,13 @@ final class Controls {
                 .with("content-type", "application/json")
                 .with("idempotency-key", UUID.randomUUID().toString());
         List<String> failures = new ArrayList<>();
-        for (String node : routes.nodes()) {
+        for (String node : router.topology().nodes()) {
             HttpClient.Result result = send(
                     node, "POST", "/v1/replays", headers, Event.newBuilder().setKind(Event.Kind.REPLAY), filter);
             if (Client.status(result) == 202) {
                 return;
             }
-            failures.add(node + ": " + Client.describe(result));
+            failures.add(node + ": " + Problem.of(result));
         }
         throw new LoadException("No node took POST /v1/replays " + filter + ":\n  " + String.join("\n  ", failures));
     }
@@ -141,10 +143,7 @@ final class Controls {
             String url, String method, String path, Headers headers, Event.Builder event, JsonNode body)
             throws IOException {
         event.setBody(body.toString()).setSentMicros(clock.micros());
-        HttpClient.Result result = control.ask(
-                        url,
-                        HttpRequest.of(method, path, headers, event.getBody().getBytes(UTF_8)))
-                .join();
+        HttpClient.Result result = control.await(url, HttpRequest.of(method, path, headers, event.getBody().getBytes(UTF_8)));
         history.add(event.setAnsweredMicros(clock.micros())
                 .setHttpStatus(Client.status(result))
                 .build());

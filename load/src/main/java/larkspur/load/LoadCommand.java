@@ -1,5 +1,8 @@
 package larkspur.load;
 
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Iterator;
@@ -16,6 +19,7 @@ import picocli.CommandLine.Spec;
         name = "load",
         description = "Offers orders at a fixed rate, and records every request and answer for `verify`.",
         footer = "%nProgress goes to standard error. The last line of standard output is the result, as JSON.",
+        subcommands = MergeCommand.class,
         sortOptions = false)
 public final class LoadCommand implements Callable<Integer> {
     private static final int SECONDS_BETWEEN_LINES = 5;
@@ -39,6 +43,13 @@ public final class LoadCommand implements Callable<Integer> {
     private @Nullable Double rate;
 
     @Option(
+            names = "--step",
+            paramLabel = "TIME=R",
+            converter = RateStep.Converter.class,
+            description = "Changes the rate so long after the start, as in 1m=25k. Repeatable.")
+    private List<RateStep> steps = new ArrayList<>();
+
+    @Option(
             names = "--duration",
             paramLabel = "TIME",
             converter = DurationConverter.class,
@@ -59,6 +70,21 @@ public final class LoadCommand implements Callable<Integer> {
             description = "How long to wait afterwards for orders to settle. Default: ${DEFAULT-VALUE}.")
     private Duration settleTimeout;
 
+    @Option(
+            names = "--part",
+            paramLabel = "K/N",
+            defaultValue = "1/1",
+            converter = Part.Converter.class,
+            description = "Serves one of N ranges of customers. Give all N the same options: rates are the whole sale's.")
+    private Part part;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "WHEN",
+            converter = StartConverter.class,
+            description = "When the first order is due, in RFC 3339 or seconds since 1970. Default: once ready.")
+    private @Nullable Instant startAt;
+
     @Mixin
     private ClusterOptions cluster;
 
@@ -66,35 +92,18 @@ public final class LoadCommand implements Callable<Integer> {
     public Integer call() {
         PrintWriter err = command.commandLine().getErr();
         try {
-            Load load = new Load(cluster.target(), new Load.Options(workload, rate, duration, seed, settleTimeout));
+            Load load = new Load(cluster.target(), new Load.Options(workload, rate, steps, duration, seed, settleTimeout, part, startAt));
             return load.run(
                     progress -> {
                         if (progress.second() == 1 || progress.second() % SECONDS_BETWEEN_LINES == 0) {
                             err.println(progress.describe());
                         }
                     },
-                    this::report);
+                    summary -> summary.report(command.commandLine().getOut(), err));
         } catch (LoadException e) {
             err.println(e.getMessage());
             return 1;
         }
-    }
-
-    private int report(Summary summary) {
-        PrintWriter err = command.commandLine().getErr();
-        String failure = summary.run().stopped();
-        if (failure == null && summary.offered() > 0 && summary.accepted() + summary.refused() == 0) {
-            failure = "The cluster neither accepted nor refused any order: " + summary.failedTries();
-        }
-        if (failure != null) {
-            err.println(failure);
-        }
-        if (summary.settled() < summary.accepted()) {
-            err.println("%,d accepted orders were not seen to settle. Last seen: %s"
-                    .formatted(summary.accepted() - summary.settled(), summary.statuses()));
-        }
-        command.commandLine().getOut().println(summary.toJson());
-        return failure == null ? 0 : 1;
     }
 
     /** For the help text. */

@@ -1,130 +1,81 @@
 package larkspur.load;
 
-import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAdder;
+import larkspur.load.Tally.Kind;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SlowRequest;
 
-/** A run's counts and latencies. Any thread may record. */
+/**
+ * Tallies what happens under the second in which it was due, until somebody takes the tallies away. Any thread may use it.
+ * Each loop has its own, so that none waits for another.
+ */
 final class Meter {
     private final long startMicros;
-    private final Latencies accepts;
-    private final Latencies reads;
-    private final Latencies lists;
-    private final Latencies overheads;
-    private final Latencies sendLag;
-    private final LongAdder offered = new LongAdder();
-    private final LongAdder skipped = new LongAdder();
-    private final LongAdder accepted = new LongAdder();
-    private final LongAdder unknown = new LongAdder();
-    private final LongAdder errors = new LongAdder();
-    private final LongAdder readsFailed = new LongAdder();
-    private final Map<String, Long> refused = new ConcurrentHashMap<>();
-    private final Map<String, Long> failedTries = new ConcurrentHashMap<>();
-    private final Map<String, Long> statuses = new ConcurrentHashMap<>();
-    private final LongAdder settled = new LongAdder();
+    private Map<Integer, Tally> seconds = new HashMap<>();
 
-    Meter(long startMicros, Duration run) {
+    Meter(long startMicros) {
         this.startMicros = startMicros;
-        accepts = new Latencies(startMicros, run);
-        reads = new Latencies(startMicros, run);
-        lists = new Latencies(startMicros, run);
-        overheads = new Latencies(startMicros, run);
-        sendLag = new Latencies(startMicros, run);
     }
 
-    void offered(long dueMicros, long sentMicros) {
-        offered.increment();
-        sendLag.add(dueMicros, sentMicros - dueMicros);
+    synchronized void offered(long dueMicros, long sentMicros) {
+        Tally tally = at(dueMicros);
+        tally.count(Tally.OFFERED);
+        tally.took(Kind.SEND_LAG, sentMicros - dueMicros);
     }
 
-    void skipped() {
-        skipped.increment();
-    }
-
-    void tried(Exchange exchange) {
-        if (Outcome.of(exchange) != Outcome.SUCCEEDED) {
-            failedTries.merge(Outcome.cause(exchange), 1L, Long::sum);
-        }
+    synchronized void count(long dueMicros, String name) {
+        at(dueMicros).count(name);
     }
 
     /** A request that failed counts too, for as long as its shopper waited: leaving it out would flatter a bad run. */
-    void ended(Exchange lastTry) {
-        Latencies kind = lastTry.hasPlace() ? accepts : lastTry.hasRead() ? reads : lists;
-        kind.add(lastTry.getDueMicros(), lastTry.getAnsweredMicros() - lastTry.getDueMicros());
-        if (!lastTry.hasPlace() && Outcome.of(lastTry) != Outcome.SUCCEEDED) {
-            readsFailed.increment();
+    synchronized void ended(Exchange lastTry) {
+        Tally tally = at(lastTry.getDueMicros());
+        Kind kind = lastTry.hasPlace() ? Kind.ACCEPT : lastTry.hasRead() ? Kind.READ : Kind.LIST;
+        long took = lastTry.getAnsweredMicros() - lastTry.getDueMicros();
+        tally.took(kind, took);
+        if (took > tally.slowest().getTookMicros()) {
+            tally.slow(SlowRequest.newBuilder()
+                    .setKind(kind.word())
+                    .setCustomer(lastTry.getCustomer())
+                    .setDueMicros(lastTry.getDueMicros() - startMicros)
+                    .setTookMicros(took)
+                    .setTries(lastTry.getResend() + 1)
+                    .setNode(lastTry.getNode())
+                    .setHttpStatus(lastTry.getHttpStatus())
+                    .build());
+        }
+        Outcome outcome = Outcome.of(lastTry);
+        if (kind != Kind.ACCEPT && outcome != Outcome.SUCCEEDED) {
+            tally.count(Tally.READS_FAILED);
+        }
+        if (lastTry.getResend() > 0) {
+            tally.count(Tally.RETRIED);
+        }
+        if (lastTry.getResend() > 1 || outcome == Outcome.UNDECIDED || outcome == Outcome.ERROR) {
+            tally.count(Tally.FAILED_AFTER_ONE_RETRY);
         }
     }
 
-    /** Once for each order that was offered. */
-    void decided(Outcome outcome, String cause) {
-        switch (outcome) {
-            case SUCCEEDED -> accepted.increment();
-            case UNDECIDED -> unknown.increment();
-            case REFUSED -> refused.merge(cause, 1L, Long::sum);
-            case ERROR -> errors.increment();
-        }
+    /** The one thing that is tallied under the second in which it happened. */
+    synchronized void settled(long finalMicros, String status) {
+        Tally tally = at(finalMicros);
+        tally.count(Tally.SETTLED);
+        tally.count(Tally.STATUS + status);
+        tally.finalAt(finalMicros - startMicros);
     }
 
-    /** Once for each order that was accepted. */
-    void left(String status, boolean isFinal) {
-        statuses.merge(status, 1L, Long::sum);
-        if (isFinal) {
-            settled.increment();
-        }
+    synchronized void overhead(long dueMicros, long tookMicros) {
+        at(dueMicros).took(Kind.SETTLE_OVERHEAD, tookMicros);
     }
 
-    void overhead(long dueMicros, long tookMicros) {
-        overheads.add(dueMicros, tookMicros);
+    synchronized Map<Integer, Tally> take() {
+        Map<Integer, Tally> taken = seconds;
+        seconds = new HashMap<>();
+        return taken;
     }
 
-    Progress progress(long nowMicros, boolean settling) {
-        return new Progress(
-                Math.round((nowMicros - startMicros) / 1e6),
-                settling,
-                offered.sum(),
-                accepted.sum(),
-                refusedInAll(),
-                unknown.sum(),
-                errors.sum(),
-                settled.sum(),
-                accepts.p99SinceLastAsked(),
-                reads.p99SinceLastAsked(),
-                lists.p99SinceLastAsked());
-    }
-
-    Summary summary(Summary.Setup run, Settlement.Result settlement) {
-        Summary.Latency accept = accepts.summary();
-        Summary.Latency read = reads.summary();
-        Summary.Latency list = lists.summary();
-        Summary.Latency overhead = overheads.summary();
-        double settlingSeconds = (settlement.lastFinalMicros() - startMicros) / 1e6;
-        return new Summary(
-                accepted.sum(),
-                settled.sum(),
-                accept.p99Ms(),
-                read.p99Ms(),
-                list.p99Ms(),
-                overhead.p99Ms(),
-                offered.sum(),
-                skipped.sum(),
-                refusedInAll(),
-                unknown.sum(),
-                errors.sum(),
-                readsFailed.sum(),
-                new TreeMap<>(refused),
-                new TreeMap<>(failedTries),
-                new TreeMap<>(statuses),
-                settlingSeconds > 0 ? Math.round(10 * settled.sum() / settlingSeconds) / 10.0 : 0,
-                settlement.sampled(),
-                new Summary.Details(accept, read, list, overhead, sendLag.summary()),
-                run);
-    }
-
-    private long refusedInAll() {
-        return refused.values().stream().mapToLong(Long::longValue).sum();
+    private Tally at(long micros) {
+        return seconds.computeIfAbsent((int) Math.max(0, (micros - startMicros) / 1_000_000), _ -> new Tally());
     }
 }

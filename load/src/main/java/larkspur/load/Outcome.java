@@ -1,5 +1,7 @@
 package larkspur.load;
 
+import java.time.Duration;
+import larkspur.client.Problem;
 import larkspur.load.v1.Exchange;
 
 /** What an answer tells a shopper, from the most telling to the least. */
@@ -13,16 +15,11 @@ enum Outcome {
     ERROR;
 
     static Outcome of(Exchange exchange) {
-        return switch (exchange.getHttpStatus()) {
-            case 200, 202 -> SUCCEEDED;
-            case 0 -> UNDECIDED;
-            case 503 ->
-                exchange.getProblem().equals("backlog_full")
-                                || exchange.getProblem().equals("storage_full")
-                        ? REFUSED
-                        : UNDECIDED;
-            default -> ERROR;
-        };
+        if (exchange.getHttpStatus() / 100 == 2) {
+            return SUCCEEDED;
+        }
+        Problem problem = new Problem(exchange.getHttpStatus(), exchange.getProblem(), "", "", Duration.ZERO);
+        return problem.refused() ? REFUSED : problem.undecided() ? UNDECIDED : ERROR;
     }
 
     /** A word for an answer that isn't a success. */

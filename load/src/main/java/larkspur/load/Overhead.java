@@ -11,10 +11,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import larkspur.client.Problem;
 import larkspur.load.history.Micros;
+import larkspur.load.v1.OpenOrder;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Buckets;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -23,78 +27,90 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Measures the pipeline's own part of settling: from due to final, less the time that providers held the forward calls. */
+/**
+ * Measures the pipeline's own part of settling: from due to final, less the time that providers held the forward calls. It
+ * draws its sample as orders are seen final, with the same chance for the slow as for the quick.
+ */
 final class Overhead {
     private static final Set<String> FORWARD = Set.of("authorize", "reserve", "book");
-    private static final long LEAST_SAMPLE = 100_000;
-    private static final long SAMPLE_A_MINUTE = 10_000;
-    private static final int ORDERS_AT_ONCE = 500;
+    private static final long LEAST_SAMPLE = 10_000;
+    private static final long SAMPLE_A_SECOND = 200;
+    private static final int MOST_AT_ONCE = 20_000;
+    private static final Duration TIMEOUT = Duration.ofSeconds(20);
+    /** How far a simulator's clock may be from a node's without cutting a call short. */
+    private static final long CLOCK_ERROR_MICROS = 100_000;
 
     private record Call(long fromMicros, long untilMicros) {}
 
     private final Client control;
     private final Target target;
     private final Meter meter;
-    private final Stop stop;
     private final double share;
+    private final Semaphore room = new Semaphore(MOST_AT_ONCE);
 
-    Overhead(Client control, Target target, Meter meter, Stop stop, long orders, Duration run) {
+    /** The orders are those of all parts. */
+    Overhead(Client control, Target target, Meter meter, long orders, Duration run) {
         this.control = control;
         this.target = target;
         this.meter = meter;
-        this.stop = stop;
-        this.share = (double) Math.max(LEAST_SAMPLE, SAMPLE_A_MINUTE * run.toMinutes()) / orders;
+        this.share = (double) Math.max(LEAST_SAMPLE, SAMPLE_A_SECOND * run.toSeconds()) / orders;
     }
 
     boolean sampled() {
         return share < 1;
     }
 
-    /** Leaves out orders that were final before they were due, which an earlier run with this seed placed. */
-    void measure(List<Settlement.Order> orders) {
-        orders.stream()
-                .filter(order -> order.isFinal && order.finalMicros > order.dueMicros - 1_000)
-                .filter(_ -> ThreadLocalRandom.current().nextDouble() < share)
-                .takeWhile(_ -> !stop.requested())
-                .map(this::measure)
-                .gather(Gatherers.windowFixed(ORDERS_AT_ONCE))
-                .forEach(batch -> batch.forEach(CompletableFuture::join));
+    /** Any thread may call it. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void consider(OpenOrder order, SeenOrder seen) {
+        if (order.getOld() || ThreadLocalRandom.current().nextDouble() >= share) {
+            return;
+        }
+        if (!room.tryAcquire()) {
+            meter.count(order.getDueMicros(), Tally.OVERHEAD_MISSED);
+            return;
+        }
+        ledger(target.paymentUrls(), order).thenAcceptBoth(ledger(target.warehouseUrls(), order), (payment, warehouse) -> {
+            try {
+                long from = seen.getAcceptedMicros() - CLOCK_ERROR_MICROS;
+                long until = seen.getFinalMicros() + CLOCK_ERROR_MICROS;
+                long held = heldMicros(from, until, lines(payment)) + heldMicros(from, until, lines(warehouse));
+                meter.overhead(
+                        order.getDueMicros(), seen.getFinalMicros() - order.getSkewMicros() - order.getDueMicros() - held);
+            } catch (LoadException | JacksonException | DateTimeParseException _) {
+                meter.count(order.getDueMicros(), Tally.OVERHEAD_MISSED);
+            } finally {
+                room.release();
+            }
+        });
     }
 
-    private CompletableFuture<Void> measure(Settlement.Order order) {
-        return ledger(target.paymentUrl(), order)
-                .thenAcceptBoth(ledger(target.warehouseUrl(), order), (payment, warehouse) -> {
-                    try {
-                        meter.overhead(
-                                order.dueMicros,
-                                micros(
-                                        order.dueMicros,
-                                        order.finalMicros,
-                                        Stream.concat(lines(payment), lines(warehouse))));
-                    } catch (LoadException | JacksonException | DateTimeParseException e) {
-                        stop.request("Can't read the ledgers of order " + order.id + ": " + e.getMessage());
-                    }
-                });
+    void awaitAnswers() {
+        room.acquireUninterruptibly(MOST_AT_ONCE);
     }
 
-    private CompletableFuture<HttpClient.Result> ledger(URI simulator, Settlement.Order order) {
+    private CompletableFuture<HttpClient.Result> ledger(List<URI> regions, OpenOrder order) {
         return control.ask(
-                simulator.toString(),
-                HttpRequest.get("/sim/ledger?order=" + URLEncoder.encode(order.id, UTF_8), Headers.NONE));
+                regions.get(Buckets.shardOf(Buckets.of(order.getCustomer()), regions.size()))
+                        .toString(),
+                HttpRequest.get(
+                        "/sim/ledger?order=" + URLEncoder.encode(order.getId(), UTF_8) + "&customer=" + order.getCustomer(),
+                        Headers.NONE),
+                TIMEOUT);
     }
 
     private static Stream<String> lines(HttpClient.Result ledger) {
         if (ledger instanceof HttpResponse response && response.status() == 200) {
             return response.text().lines();
         }
-        throw new LoadException(Client.describe(ledger));
+        throw new LoadException(Problem.of(ledger).toString());
     }
 
     /**
-     * Calls that overlap are taken off once. A call that was never answered takes nothing off, since its line doesn't say how
-     * long the pipeline waited.
+     * By one provider, on its own clock. Calls that overlap count once. A call that was never answered counts for nothing,
+     * since its line doesn't say how long the pipeline waited.
      */
-    static long micros(long dueMicros, long finalMicros, Stream<String> ledgerLines) {
+    static long heldMicros(long fromMicros, long untilMicros, Stream<String> ledgerLines) {
         List<Call> calls = ledgerLines
                 .map(JsonMapper.shared()::readTree)
                 .filter(line -> FORWARD.contains(line.path("operation").asString("")) && line.hasNonNull("answered_at"))
@@ -102,13 +118,13 @@ final class Overhead {
                 .sorted(Comparator.comparingLong(Call::fromMicros))
                 .toList();
         long held = 0;
-        long counted = dueMicros;
+        long counted = fromMicros;
         for (Call call : calls) {
-            long until = Math.min(call.untilMicros(), finalMicros);
+            long until = Math.min(call.untilMicros(), untilMicros);
             held += Math.max(0, until - Math.max(counted, call.fromMicros()));
             counted = Math.max(counted, until);
         }
-        return finalMicros - dueMicros - held;
+        return held;
     }
 
     private static long time(JsonNode line, String field) {

@@ -14,10 +14,8 @@ import picocli.CommandLine.TypeConversionException;
 public record Part(int number, int of) {
     public static final Part WHOLE = new Part(1, 1);
 
-    private static final int MOST = 1_024;
-
     public Part {
-        if (number < 1 || number > of || of > MOST) {
+        if (number < 1 || number > of) {
             throw new IllegalArgumentException("there is no part " + number + " of " + of);
         }
     }
@@ -42,13 +40,14 @@ public record Part(int number, int of) {
 
     /** Reads {@code 2/8} or {@code 2 of 8}. */
     public static final class Converter implements ITypeConverter<Part> {
+        private static final int MOST = 1_024;
         private static final Pattern PART = Pattern.compile("\\s*(\\d{1,9})\\s*(?:/|of)\\s*(\\d{1,9})\\s*");
 
         @Override
         public Part convert(String typed) {
             Matcher part = PART.matcher(typed);
             try {
-                if (part.matches()) {
+                if (part.matches() && Integer.parseInt(part.group(2)) <= MOST) {
                     return new Part(Integer.parseInt(part.group(1)), Integer.parseInt(part.group(2)));
                 }
                 throw new IllegalArgumentException();

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * and null if none did.
  *
  * @param settling the offer is over, and the load is finding out which orders have settled
- * @param settled 0 until then
+ * @param settled seen final so far
  */
 public record Progress(
         long second,
@@ -23,12 +23,28 @@ public record Progress(
         @Nullable Double readP99Ms,
         @Nullable Double listP99Ms) {
 
+    static Progress of(long second, boolean settling, Tally total, Tally lately) {
+        return new Progress(
+                second,
+                settling,
+                total.get(Tally.OFFERED),
+                total.get(Tally.ACCEPTED),
+                total.refused(),
+                total.get(Tally.UNKNOWN),
+                total.get(Tally.ERRORS),
+                total.get(Tally.SETTLED),
+                lately.millis(Tally.Kind.ACCEPT, 99),
+                lately.millis(Tally.Kind.READ, 99),
+                lately.millis(Tally.Kind.LIST, 99));
+    }
+
     /** One line for a person. */
     public String describe() {
         if (settling) {
             return String.format(Locale.ROOT, "%4ds  settling: %,d of %,d seen final", second, settled, accepted);
         }
         return String.format(Locale.ROOT, "%4ds  offered %,d  accepted %,d", second, offered, accepted)
+                + count("settled", settled)
                 + count("refused", refused)
                 + count("unknown", unknown)
                 + count("errors", errors)

@@ -2,19 +2,16 @@ package larkspur.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
+import java.util.concurrent.TimeUnit;
+import larkspur.client.ApiRequests;
+import larkspur.client.Router;
 import larkspur.load.v1.Exchange;
-import larkspur.load.v1.ListPage;
-import larkspur.load.v1.Read;
-import larkspur.transport.Headers;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.HttpServer;
@@ -25,74 +22,61 @@ import larkspur.transport.NettyLoop;
  * of milliseconds late in its first seconds, and would report that as the cluster's latency. The cluster sees none of it.
  */
 final class Rehearsal {
-    private static final long MOST_REQUESTS = 60_000;
+    private static final int RATE = 4_000;
     private static final Duration LONGEST = Duration.ofSeconds(4);
-    private static final int AT_ONCE = 400;
-    private static final Headers BEARER = Requests.bearer("rehearsal");
     private static final String ORDER = """
-            {"id": "o1", "customer": "c1", "version": 4, "status": "confirmed", "step": "done", "replays": 0, "attempt": 1,
-             "reason": null, "hold": "held", "charge": "charging", "tracking_number": "t1", "total": 1999, "currency": "USD",
-             "accepted_at": "2027-01-05T09:30:00.000Z", "lines": [{"sku": "s1", "quantity": 1, "unit_price": 1999}],
-             "ship_to": {"name": "Zoë", "line1": "a", "line2": "b", "city": "c", "region": "d", "postal_code": "e", "country": "US"},
-             "history": [{"step": "stock", "outcome": "reserved", "at": "2027-01-05T09:30:00.300Z"},
-                         {"step": "shipping", "outcome": "booked", "at": "2027-01-05T09:30:00.400Z"}]}""";
+            {"id":"o1","customer":"c1","version":4,"status":"confirmed","step":"done","replays":0,"attempt":1,\
+            "next_attempt_at":null,"reason":null,"hold":"held","charge":"charging","tracking_number":"t1","total":1999,\
+            "currency":"USD","accepted_at":"2027-01-05T09:30:00.000Z","lines":[{"sku":"s1","quantity":1,"unit_price":1999}],\
+            "ship_to":{"name":"Zoë","line1":"a","line2":"b","city":"c","region":"d","postal_code":"e","country":"US"},\
+            "history":[{"step":"stock","outcome":"reserved","at":"2027-01-05T09:30:00.300Z"},\
+            {"step":"shipping","outcome":"booked","at":"2027-01-05T09:30:00.400Z"}]}""";
+    private static final byte[] ONE = ORDER.getBytes(UTF_8);
+    private static final byte[] PAGE = ("{\"orders\":[" + ORDER + "],\"next_cursor\":null}").getBytes(UTF_8);
 
-    private final Visits visits;
-    private final String url;
-    private final long requests;
-    private final long endNanos = System.nanoTime() + LONGEST.toNanos();
-
-    private Rehearsal(Visits visits, String url, long requests) {
-        this.visits = visits;
-        this.url = url;
-        this.requests = requests;
-    }
+    private Rehearsal() {}
 
     /** A small run gets a small rehearsal. */
-    static void run(List<Client> clients, Visits visits, long orders) {
-        byte[] order = ORDER.getBytes(UTF_8);
-        byte[] page = ("{\"orders\": [" + ORDER + "], \"next_cursor\": null}").getBytes(UTF_8);
+    static void run(long orders, long seed) {
+        Duration length = Duration.ofMillis(Math.clamp(orders * 1_000 / RATE, 1, LONGEST.toMillis()));
+        CompletableFuture<String> url = new CompletableFuture<>();
         HttpHandler standIn = exchange -> exchange.respond(HttpResponse.of(
-                200, "application/json", exchange.request().query().isEmpty() ? order : page));
-        try (NettyLoop loop = new NettyLoop("load-rehearsal");
+                exchange.request().method().equals("POST") ? 202 : 200,
+                "application/json",
+                exchange.request().path().equals("/v1/topology")
+                        ? map(url.join())
+                        : exchange.request().query().isEmpty() ? ONE : PAGE));
+        try (NettyLoop serving = new NettyLoop("load-stand-in");
+                NettyLoop shopping = new NettyLoop("load-rehearsal");
                 HttpServer server = HttpServer.start(
-                        loop, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1 << 16, standIn)) {
-            Rehearsal rehearsal = new Rehearsal(
-                    visits, "http://127.0.0.1:" + server.address().getPort(), Math.min(orders, MOST_REQUESTS));
-            IntStream.range(0, AT_ONCE)
-                    .mapToObj(first -> rehearsal.start(clients.get(first % clients.size()), first))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        }
-    }
-
-    private CompletableFuture<Void> start(Client client, long first) {
-        CompletableFuture<Void> done = new CompletableFuture<>();
-        client.loop().execute(() -> send(client, first, done));
-        return done;
-    }
-
-    private void send(Client client, long number, CompletableFuture<Void> done) {
-        if (number >= requests || System.nanoTime() - endNanos > 0) {
-            done.complete(null);
-            return;
-        }
-        Visit visit = visits.draw(number);
-        Exchange.Builder exchange = Exchange.newBuilder().setCustomer(visit.customer());
-        switch ((int) (number % 3)) {
-            case 0 -> exchange.setPlace(visit.place());
-            case 1 ->
-                exchange.setRead(Read.newBuilder().setOrderId(visit.place().getKey()));
-            default -> exchange.setList(ListPage.newBuilder().setLimit(1));
-        }
-        client.send(url, Requests.toHttp(exchange.build(), BEARER), Client.TIMEOUT, result -> {
-            Requests.addAnswer(result, exchange);
-            try {
-                exchange.build().writeDelimitedTo(OutputStream.nullOutputStream());
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+                        serving, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1 << 16, standIn)) {
+            url.complete("http://127.0.0.1:" + server.address().getPort());
+            ApiRequests api = new ApiRequests("rehearsal");
+            try (Router router = Router.connect(shopping, List.of(URI.create(url.join())), api)) {
+                shop(new Lane(Part.WHOLE, shopping, router), api, length, seed);
             }
-            send(client, number + AT_ONCE, done);
-        });
+        }
+    }
+
+    private static void shop(Lane lane, ApiRequests api, Duration length, long seed) {
+        Workload workload = WorkloadFile.read("flash", (double) RATE, length, List.of());
+        RunClock clock = new RunClock();
+        Stop stop = new Stop();
+        CompletableFuture<Void> done = new Shoppers(
+                        new Caller(lane, api, clock, Exchange::toByteArray, new Meter(clock.micros())),
+                        new Fates(clock, (_, _) -> {}, _ -> {}),
+                        new Visits(workload, seed),
+                        new Schedule(workload),
+                        clock.micros(),
+                        stop)
+                .start();
+        stop.sleep(TimeUnit.MICROSECONDS.convert(length));
+        stop.request("over");
+        done.join();
+    }
+
+    private static byte[] map(String url) {
+        return ("{\"nodes\": [{\"url\": \"" + url + "\"}], \"shards\": [{\"first_bucket\": 0, \"nodes\": [0]}]}")
+                .getBytes(UTF_8);
     }
 }

@@ -1,5 +1,7 @@
 package larkspur.load;
 
+import larkspur.client.ApiRequests;
+import larkspur.load.v1.ExchangeOrBuilder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -24,25 +26,12 @@ public final class Requests {
         return Headers.of("authorization", "Bearer " + key);
     }
 
-    public static HttpRequest toHttp(Exchange exchange, Headers bearer) {
-        String orders = "/v1/customers/" + exchange.getCustomer() + "/orders";
+    public static HttpRequest toHttp(ExchangeOrBuilder exchange, ApiRequests api) {
+        String customer = exchange.getCustomer();
         return switch (exchange.getRequestCase()) {
-            case PLACE ->
-                HttpRequest.post(
-                        orders,
-                        bearer.with("content-type", "application/json")
-                                .with("idempotency-key", exchange.getPlace().getKey()),
-                        body(exchange.getPlace()));
-            case READ ->
-                HttpRequest.get(
-                        orders + "/" + URLEncoder.encode(exchange.getRead().getOrderId(), UTF_8), bearer);
-            case LIST -> {
-                String cursor = exchange.getList().getCursor();
-                yield HttpRequest.get(
-                        orders + "?limit=" + exchange.getList().getLimit()
-                                + (cursor.isEmpty() ? "" : "&cursor=" + URLEncoder.encode(cursor, UTF_8)),
-                        bearer);
-            }
+            case PLACE -> api.place(customer, exchange.getPlace().getKey(), body(exchange.getPlace()));
+            case READ -> api.read(customer, exchange.getRead().getOrderId());
+            case LIST -> api.list(customer, exchange.getList().getLimit(), exchange.getList().getCursor());
             case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
         };
     }

@@ -8,6 +8,10 @@ final class RunClock {
     private final long anchorNanos = System.nanoTime();
 
     long micros() {
-        return anchorMicros + (System.nanoTime() - anchorNanos) / 1_000;
+        return micros(System.nanoTime());
+    }
+
+    long micros(long nanoTime) {
+        return anchorMicros + (nanoTime - anchorNanos) / 1_000;
     }
 }

@@ -1,7 +1,9 @@
 package larkspur.load;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,112 +12,143 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import larkspur.client.ApiRequests;
 import larkspur.load.Workload.Simulator;
-import larkspur.load.history.History;
 import larkspur.load.history.HistoryWriter;
+import larkspur.load.history.Micros;
 import larkspur.load.v1.Event;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.Measure;
 import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
 
 /** The course of a run: prepare, offer while playing the timeline, clear the faults, see orders settle, and sum up. */
 record Sale(
         Target target,
+        Load.Options options,
         Workload workload,
         Schedule schedule,
         long seed,
         Client control,
-        List<Client> clients,
-        Routes routes,
+        List<Lane> lanes,
         RunClock clock,
         HistoryWriter history,
         Stop stop) {
-    /** Time to set up the meters and start the loops, so that the first orders aren't late. */
+    /** Time to open files and start the lanes, so that the first orders aren't late. */
     private static final long LEAD_MICROS = 200_000;
 
     private static final long SECOND_MICROS = 1_000_000;
+    private static final HttpRequest HEALTH = HttpRequest.get("/healthz", Headers.NONE);
 
     private interface Act {
         void run() throws IOException;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    Summary run(Duration settleTimeout, Consumer<Progress> listener) throws IOException {
+    Summary run(Consumer<Progress> listener) throws IOException {
         Visits visits = new Visits(workload, seed);
-        Controls controls = new Controls(control, routes, target, workload, clock, history);
+        Controls controls = new Controls(control, lanes.getFirst().router(), target, workload, clock, history);
+        long start;
         try {
-            controls.prepare(visits, schedule);
+            if (directs()) {
+                controls.prepare(visits, schedule);
+            }
+            Rehearsal.run(schedule.orders() / options.part().of(), seed);
+            connect();
+            start = start();
         } catch (LoadException e) {
             // Nothing was offered, so the checker must not take this for a load that was killed.
             controls.note(Event.Kind.FINISHED, "");
             throw e;
         }
-        Rehearsal.run(clients, visits, schedule.orders());
-        connect();
+        sell(visits, controls, start, listener);
 
-        long start = clock.micros() + LEAD_MICROS;
-        Meter meter = new Meter(start, workload.duration());
-        Headers bearer = Requests.bearer(target.storefrontKey());
-        List<Caller> callers = clients.stream()
-                .map(client -> new Caller(client, routes, bearer, clock, history, meter, stop))
+        Path folder = history.folder();
+        Summary summary = new Results().read(folder.resolve(Measures.FILE)).summary(folder.resolve("series.csv"));
+        controls.note(Event.Kind.FINISHED, summary.toJson());
+        Files.writeString(folder.resolve("summary.json"), summary.toJson() + "\n");
+        return summary;
+    }
+
+    /** The first part sets the stock, and plays the faults, settings and replays, for all. */
+    private boolean directs() {
+        return options.part().number() == 1;
+    }
+
+    /** Opens the connections, and finds the nodes that are down, before any order waits for it. */
+    private void connect() {
+        lanes.stream()
+                .flatMap(lane -> Lane.leaders(lane.router().topology(), lane.customers()).stream()
+                        .map(node -> {
+                            CompletableFuture<Object> tried = new CompletableFuture<>();
+                            lane.loop().execute(() -> lane.router().sendThrough(node, "", HEALTH, tried::complete));
+                            return tried;
+                        }))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private long start() {
+        long soonest = clock.micros() + LEAD_MICROS;
+        if (options.startAt() == null) {
+            return soonest;
+        }
+        long start = Micros.of(options.startAt());
+        if (start < soonest) {
+            throw new LoadException("This load was ready %d s too late to start at %s. Leave it about 20 s"
+                    .formatted(Math.ceilDiv(soonest - start, SECOND_MICROS), options.startAt()));
+        }
+        return start;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void sell(Visits visits, Controls controls, long start, Consumer<Progress> listener) throws IOException {
+        ApiRequests api = new ApiRequests(target.storefrontKey());
+        List<Caller> callers = lanes.stream()
+                .map(lane -> new Caller(lane, api, clock, this::record, new Meter(start)))
+                .toList();
+        Meter overheads = new Meter(start);
+        Overhead overhead = new Overhead(control, target, overheads, schedule.orders(), workload.duration());
+        List<Meter> meters = Stream.concat(Stream.of(overheads), callers.stream().map(caller -> caller.meter))
                 .toList();
         AtomicBoolean settling = new AtomicBoolean();
-        Settlement.Result settlement;
-        try (Series series = new Series(history.folder());
-                ScheduledExecutorService seconds = Executors.newSingleThreadScheduledExecutor()) {
-            Act eachSecond = () -> {
-                Progress progress = meter.progress(clock.micros(), settling.get());
-                series.add(progress);
-                history.flush();
-                listener.accept(progress);
-            };
-            seconds.scheduleAtFixedRate(
-                    () -> attempt(eachSecond),
-                    start + SECOND_MICROS - clock.micros(),
-                    SECOND_MICROS,
-                    TimeUnit.MICROSECONDS);
-            try {
-                offer(callers, visits, controls, start);
+        try (Measures measures = new Measures(history.folder(), beginning(start, overhead), meters)) {
+            try (Settlement settlement = new Settlement(history.folder(), clock, stop);
+                    ScheduledExecutorService seconds = Executors.newSingleThreadScheduledExecutor()) {
+                seconds.scheduleAtFixedRate(
+                        () -> attempt(() -> {
+                            Progress progress = measures.collect(settling.get());
+                            history.flush();
+                            listener.accept(progress);
+                        }),
+                        start + SECOND_MICROS - clock.micros(),
+                        SECOND_MICROS,
+                        TimeUnit.MICROSECONDS);
+                Fates fates = new Fates(clock, overhead::consider, settlement::leave);
+                stop.sleep(start - LEAD_MICROS - clock.micros());
+                List<CompletableFuture<Void>> shoppers = callers.stream()
+                        .map(caller -> new Shoppers(caller, fates, visits, schedule, start, stop).start())
+                        .toList();
+                play(controls, start);
+                shoppers.forEach(CompletableFuture::join);
                 settling.set(true);
-                history.flush();
-                Overhead overhead = new Overhead(control, target, meter, stop, schedule.orders(), workload.duration());
-                settlement = new Settlement(callers, overhead, workload.replays(), settleTimeout)
-                        .run(History.open(history.folder()), meter);
+                settlement.run(callers, fates, workload.replays(), options.settleTimeout());
+                overhead.awaitAnswers();
             } finally {
                 // Limits such as a provider's capacity hold until here, while the backlog drains.
                 for (Simulator provider : Simulator.values()) {
                     attempt(() -> controls.resetSettings(provider));
                 }
             }
-            seconds.execute(() -> attempt(() -> series.add(meter.progress(clock.micros(), true))));
+            measures.end(stop.cause());
         }
-
-        Summary summary = meter.summary(setup(), settlement);
-        controls.note(Event.Kind.FINISHED, summary.toJson());
-        Files.writeString(history.folder().resolve("summary.json"), summary.toJson() + "\n");
-        return summary;
     }
 
-    private void connect() {
-        clients.stream()
-                .flatMap(client -> routes.nodes().stream()
-                        .map(node -> client.ask(node, Routes.HEALTH).thenAccept(answer -> {
-                            if (Client.status(answer) != 200) {
-                                routes.doubt(node);
-                            }
-                        })))
-                .toList()
-                .forEach(CompletableFuture::join);
-    }
-
-    private void offer(List<Caller> callers, Visits visits, Controls controls, long start) {
-        List<CompletableFuture<Void>> shoppers = IntStream.range(0, callers.size())
-                .mapToObj(
-                        loop -> new Shoppers(callers.get(loop), visits, schedule, start, loop, callers.size()).start())
-                .toList();
+    private void play(Controls controls, long start) {
         sleepUntil(start, Duration.ZERO);
         attempt(() -> controls.note(Event.Kind.OFFER_BEGAN, ""));
         for (Workload.Step step : workload.timeline()) {
-            if (sleepUntil(start, step.at())) {
+            if ((directs() || step.action() instanceof Workload.SetRate) && sleepUntil(start, step.at())) {
                 attempt(() -> controls.play(step.action()));
             }
         }
@@ -124,11 +157,14 @@ record Sale(
         for (Simulator provider : Simulator.values()) {
             attempt(() -> controls.clearFaults(provider));
         }
-        shoppers.forEach(CompletableFuture::join);
     }
 
     private boolean sleepUntil(long start, Duration since) {
         return stop.sleep(start + TimeUnit.MICROSECONDS.convert(since) - clock.micros());
+    }
+
+    private void record(Exchange exchange) {
+        attempt(() -> history.add(exchange));
     }
 
     /** A failure stops the run but not its clearing up. */
@@ -137,18 +173,22 @@ record Sale(
             act.run();
         } catch (LoadException e) {
             stop.request(String.valueOf(e.getMessage()));
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             stop.request("Can't write to " + history.folder() + ": " + e);
         }
     }
 
-    private Summary.Setup setup() {
-        return new Summary.Setup(
-                workload.name(),
-                workload.rate(),
-                workload.duration().toMillis() / 1000.0,
-                seed,
-                history.folder().toString(),
-                stop.requested() ? stop.cause() : null);
+    private Measure.Beginning beginning(long start, Overhead overhead) {
+        return Measure.Beginning.newBuilder()
+                .setWorkloadName(workload.name())
+                .setWorkloadJson(workload.json())
+                .setSeed(seed)
+                .setRate(workload.rate())
+                .setDurationMicros(TimeUnit.MICROSECONDS.convert(workload.duration()))
+                .setStartMicros(start)
+                .setPart(options.part().number())
+                .setParts(options.part().of())
+                .setOverheadSampled(overhead.sampled())
+                .build();
     }
 }

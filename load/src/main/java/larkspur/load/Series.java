@@ -5,45 +5,60 @@ import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import larkspur.load.Tally.Kind;
+import org.jspecify.annotations.Nullable;
 
-/** A CSV file with a row for each second of the run. */
+/** A CSV file with a row for each second. */
 final class Series implements Closeable {
+    private record Column(String name, Function<Tally, @Nullable Object> cell) {}
+
+    private static final List<Column> COLUMNS = List.of(
+            count(Tally.OFFERED),
+            count(Tally.ACCEPTED),
+            new Column("refused", Tally::refused),
+            count(Tally.UNKNOWN),
+            count(Tally.ERRORS),
+            latency(Kind.ACCEPT, "p99", 99),
+            latency(Kind.READ, "p99", 99),
+            latency(Kind.LIST, "p99", 99),
+            latency(Kind.SETTLE_OVERHEAD, "p99", 99),
+            latency(Kind.SEND_LAG, "p99", 99),
+            latency(Kind.ACCEPT, "p50", 50),
+            latency(Kind.ACCEPT, "max", 100),
+            count(Tally.SETTLED),
+            count(Tally.RETRIED),
+            count(Tally.FAILED_AFTER_ONE_RETRY));
+
     private final Writer file;
-    private long second;
-    private Progress last = new Progress(0, false, 0, 0, 0, 0, 0, 0, null, null, null);
 
-    Series(Path folder) throws IOException {
-        file = Files.newBufferedWriter(folder.resolve("series.csv"));
-        file.write("second,offered,accepted,refused,unknown,errors,accept_p99_ms,read_p99_ms,list_p99_ms\n");
+    Series(Path path) throws IOException {
+        file = Files.newBufferedWriter(path);
+        row("second", Column::name);
     }
 
-    void add(Progress now) throws IOException {
-        file.write(Stream.of(
-                        ++second,
-                        rise(now, Progress::offered),
-                        rise(now, Progress::accepted),
-                        rise(now, Progress::refused),
-                        rise(now, Progress::unknown),
-                        rise(now, Progress::errors),
-                        now.acceptP99Ms(),
-                        now.readP99Ms(),
-                        now.listP99Ms())
-                .map(cell -> Objects.toString(cell, ""))
-                .collect(Collectors.joining(",", "", "\n")));
-        file.flush();
-        last = now;
-    }
-
-    private long rise(Progress now, ToLongFunction<Progress> count) {
-        return count.applyAsLong(now) - count.applyAsLong(last);
+    void add(int second, Tally tally) throws IOException {
+        row(second, column -> Objects.toString(column.cell().apply(tally), ""));
     }
 
     @Override
     public void close() throws IOException {
         file.close();
+    }
+
+    private void row(Object first, Function<Column, String> cell) throws IOException {
+        file.write(COLUMNS.stream().map(cell).collect(Collectors.joining(",", first + ",", "\n")));
+        file.flush();
+    }
+
+    private static Column count(String name) {
+        return new Column(name, tally -> tally.get(name));
+    }
+
+    private static Column latency(Kind kind, String name, double percentile) {
+        return new Column(kind.word() + "_" + name + "_ms", tally -> tally.millis(kind, percentile));
     }
 }

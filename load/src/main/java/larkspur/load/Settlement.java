@@ -1,148 +1,133 @@
 package larkspur.load;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicBoolean;
-import larkspur.load.history.History;
-import larkspur.load.history.OrderJson;
+import larkspur.load.history.Blocks;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.OpenOrder;
 import larkspur.load.v1.Read;
-import larkspur.load.v1.SeenOrder;
 
 /**
- * Finds out what became of each accepted order, once the offer is over. An order counts as settled only if an answer
- * showed it final. The orders come from the history, one partition at a time, so a run of any length keeps none in memory.
+ * Finds out what became of the orders that their shoppers left open. They wait in a file, so an outage of any length keeps
+ * none in memory and adds no reads to the workload. Once the offer is over they are read in rounds, oldest first.
  */
-final class Settlement {
-    private static final int READS_AT_ONCE_A_LOOP = 256;
-    private static final long LEAST_PAUSE_MICROS = 250_000;
-    /** A cluster that is draining a backlog has better things to do than answer us. */
-    private static final int PAUSE_TO_READING = 4;
+final class Settlement implements Closeable {
+    private static final int READS_AT_ONCE_A_LANE = 512;
+    /**
+     * A read that finds its order open keeps its place for this long. A cluster that is draining a backlog then gets few such
+     * reads, and the round trails just behind the drain.
+     */
+    private static final Duration PAUSE = Duration.ofMillis(250);
 
-    /** @param sampled not every settled order's overhead was measured */
-    record Result(long lastFinalMicros, boolean sampled) {}
-
-    /** An order and the best that is known of it. */
-    static final class Order {
-        final String id;
-        final String customer;
-        long dueMicros = Long.MAX_VALUE;
-        boolean accepted;
-        long version = -1;
-        String status = "";
-        boolean isFinal;
-        long finalMicros;
-
-        Order(SeenOrder seen) {
-            id = seen.getId();
-            customer = seen.getCustomer();
-        }
-
-        void see(SeenOrder seen) {
-            if (seen.getVersion() > version) {
-                version = seen.getVersion();
-                status = seen.getStatus().intern();
-                isFinal = OrderJson.isFinal(seen);
-                finalMicros = seen.getFinalMicros();
-            }
-        }
-    }
-
-    private final List<Caller> callers;
-    private final Overhead overhead;
-    private final boolean awaitsStuck;
+    private final Path folder;
     private final RunClock clock;
     private final Stop stop;
-    private final long deadlineMicros;
-    private boolean gaveUp;
+    private int round;
+    private volatile Blocks open;
+    private volatile boolean anyOpen;
+    private volatile boolean unansweredTooLate;
 
-    /** @param awaitsStuck a replay was started, so a stuck order may yet move */
-    Settlement(List<Caller> callers, Overhead overhead, boolean awaitsStuck, Duration timeout) {
-        this.callers = callers;
-        this.overhead = overhead;
-        this.awaitsStuck = awaitsStuck;
-        this.clock = callers.getFirst().clock();
-        this.stop = callers.getFirst().stop();
-        this.deadlineMicros = clock.micros() + timeout.toNanos() / 1_000;
+    Settlement(Path folder, RunClock clock, Stop stop) throws IOException {
+        this.folder = folder;
+        this.clock = clock;
+        this.stop = stop;
+        this.open = new Blocks(file(round));
     }
 
-    Result run(History history, Meter meter) throws IOException {
-        long lastFinalMicros = 0;
-        for (int partition = 0; partition < History.PARTITIONS; partition++) {
-            List<Order> orders = accepted(history, partition);
-            await(orders);
-            for (Order order : orders) {
-                meter.left(order.status, order.isFinal);
-                lastFinalMicros = Math.max(lastFinalMicros, order.finalMicros);
-            }
-            overhead.measure(orders);
+    /** Any thread may call it. */
+    void leave(OpenOrder order) {
+        anyOpen = true;
+        try {
+            open.add(order);
+        } catch (IOException e) {
+            stop.request("Can't write to " + folder + ": " + e);
         }
-        return new Result(lastFinalMicros, overhead.sampled());
     }
 
-    private static List<Order> accepted(History history, int partition) throws IOException {
-        Map<String, Order> orders = new HashMap<>();
-        history.read(partition, exchange -> {
-            for (SeenOrder seen : exchange.getOrdersList()) {
-                Order order = orders.computeIfAbsent(seen.getCustomer() + "/" + seen.getId(), _ -> new Order(seen));
-                order.see(seen);
-                if (exchange.hasPlace()) {
-                    order.accepted = true;
-                    order.dueMicros = Math.min(order.dueMicros, exchange.getDueMicros());
-                }
-            }
-        });
-        return orders.values().stream().filter(order -> order.accepted).toList();
+    /**
+     * The timeout ends the waiting. Each open order is still read once after it, for as long as the cluster answers.
+     *
+     * @param awaitsStuck a replay was started, so a stuck order may yet move
+     */
+    void run(List<Caller> callers, Fates fates, boolean awaitsStuck, Duration timeout) throws IOException {
+        Reader reader = new Reader(callers, fates, awaitsStuck, clock.micros() + timeout.toNanos() / 1_000);
+        while (anyOpen) {
+            anyOpen = false;
+            open.close();
+            open = new Blocks(file(++round));
+            Blocks.read(file(round - 1), OpenOrder.parser(), reader::read);
+            reader.awaitAnswers();
+            Files.delete(file(round - 1));
+        }
     }
 
-    /** The deadline ends the waiting. Each open order is still read once, for as long as the cluster answers. */
-    private void await(List<Order> orders) {
-        List<Order> open = orders.stream().filter(order -> !order.isFinal).toList();
-        while (!open.isEmpty() && !gaveUp && !stop.requested()) {
-            long began = clock.micros();
-            read(open);
-            open = open.stream()
-                    .filter(order -> !order.isFinal && (awaitsStuck || !order.status.equals("stuck")))
-                    .toList();
-            long now = clock.micros();
-            long pause = Math.min(Math.max(LEAST_PAUSE_MICROS, PAUSE_TO_READING * (now - began)), deadlineMicros - now);
-            if (began >= deadlineMicros || open.isEmpty() || !stop.sleep(pause)) {
+    @Override
+    public void close() throws IOException {
+        open.close();
+        Files.delete(file(round));
+    }
+
+    private Path file(int number) {
+        return folder.resolve("open-orders-" + number + ".tmp");
+    }
+
+    private final class Reader {
+        private final List<Caller> callers;
+        private final Fates fates;
+        private final boolean awaitsStuck;
+        private final long deadlineMicros;
+        private final int window;
+        private final Semaphore room;
+
+        Reader(List<Caller> callers, Fates fates, boolean awaitsStuck, long deadlineMicros) {
+            this.callers = callers;
+            this.fates = fates;
+            this.awaitsStuck = awaitsStuck;
+            this.deadlineMicros = deadlineMicros;
+            this.window = READS_AT_ONCE_A_LANE * callers.size();
+            this.room = new Semaphore(window);
+        }
+
+        void read(OpenOrder order) {
+            Caller caller = callers.stream()
+                    .filter(each -> each.lane.customers().has(order.getCustomer()))
+                    .findFirst()
+                    .orElseThrow();
+            if (stop.requested() || unansweredTooLate) {
+                caller.meter.count(order.getDueMicros(), Tally.STATUS + order.getStatus());
                 return;
             }
-        }
-    }
-
-    private void read(Collection<Order> orders) {
-        int window = READS_AT_ONCE_A_LOOP * callers.size();
-        Semaphore room = new Semaphore(window);
-        AtomicBoolean unanswered = new AtomicBoolean();
-        int turn = 0;
-        for (Order order : orders) {
-            if (stop.requested() || (unanswered.get() && clock.micros() >= deadlineMicros)) {
-                break;
-            }
             room.acquireUninterruptibly();
-            Caller caller = callers.get(turn++ % callers.size());
             Exchange.Builder request = Exchange.newBuilder()
-                    .setCustomer(order.customer)
+                    .setCustomer(order.getCustomer())
                     .setDueMicros(clock.micros())
-                    .setRead(Read.newBuilder().setOrderId(order.id).setSettling(true));
-            caller.client()
-                    .loop()
-                    .execute(() -> caller.call(request, caller.routes().owner(order.customer), answer -> {
-                        answer.getOrdersList().forEach(order::see);
-                        if (Outcome.of(answer) == Outcome.UNDECIDED) {
-                            unanswered.set(true);
-                        }
-                        room.release();
-                    }));
+                    .setRead(Read.newBuilder().setOrderId(order.getId()).setSettling(true));
+            caller.lane.loop().execute(() -> caller.call(request, false, answer -> onAnswer(caller, order.toBuilder(), answer)));
         }
-        room.acquireUninterruptibly(window);
-        gaveUp = unanswered.get() && clock.micros() >= deadlineMicros;
+
+        void awaitAnswers() {
+            room.acquireUninterruptibly(window);
+            room.release(window);
+        }
+
+        private void onAnswer(Caller caller, OpenOrder.Builder order, Exchange answer) {
+            if (Outcome.of(answer) == Outcome.UNDECIDED && answer.getAnsweredMicros() >= deadlineMicros) {
+                unansweredTooLate = true;
+            }
+            if (answer.getOrdersCount() > 0 && fates.see(order, answer.getOrders(0), caller.meter)) {
+                room.release();
+            } else if (answer.getDueMicros() >= deadlineMicros || (!awaitsStuck && order.getStatus().equals("stuck"))) {
+                caller.meter.count(order.getDueMicros(), Tally.STATUS + order.getStatus());
+                room.release();
+            } else {
+                leave(order.build());
+                caller.lane.loop().schedule(PAUSE, room::release);
+            }
+        }
     }
 }

@@ -1,182 +1,134 @@
 package larkspur.load;
 
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
-import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
-import larkspur.load.v1.ListPage;
-import larkspur.load.v1.Read;
 
-/** One loop's share of the shoppers: every n-th order, sent when it is due, with its duplicate and its reads. */
+/**
+ * One lane's share of a sale. It goes through all of the sale's orders and takes those of its own customers, so the lanes of
+ * all parts together send just what one would. It sends in beats, each with all that has come due, so that requests share
+ * packets as they would behind a proxy.
+ */
 final class Shoppers {
     /** Past this many requests waiting or under way, orders are skipped and counted, so a dead cluster can't fill the heap. */
     private static final int MOST_OPEN = 200_000;
     /** A loop that has fallen behind still serves its sockets. */
-    private static final int MOST_ORDERS_A_TURN = 200;
+    private static final int MOST_SENT_A_BEAT = 500;
 
-    private static final long SHORTEST_SLEEP_MICROS = 1_000;
-    private static final long LONGEST_SLEEP_MICROS = 100_000;
-    private static final int PAGE = 20;
-    private static final int WALK_PAGE = 2;
-    private static final int WALK_PAGES = 5;
+    /**
+     * A beat lasts a third of the time that accepts have lately taken. A cluster with time to spare is not kept waiting, and
+     * a busy one gets few packets.
+     */
+    private static final int ACCEPT_TO_BEAT = 3;
 
-    private final Caller caller;
+    private static final long SHORTEST_BEAT_NANOS = 200_000;
+    /** A timer may be a millisecond late, and writes may be held for five. */
+    private static final long LONGEST_BEAT_NANOS = 4_000_000;
+
+    private static final int SMOOTHING = 64;
+
+    private record Task(long dueMicros, Runnable work) implements Comparable<Task> {
+        @Override
+        public int compareTo(Task other) {
+            return Long.compare(dueMicros, other.dueMicros);
+        }
+    }
+
+    final Caller caller;
+    final Fates fates;
+
     private final Visits visits;
     private final Schedule schedule;
     private final long startMicros;
-    private final int loops;
+    private final Stop stop;
+    private final Queue<Task> agenda = new PriorityQueue<>();
     private final CompletableFuture<Void> done = new CompletableFuture<>();
     private long nextOrder;
-    private long nextWalk;
-    /** The offer itself counts as one until its last order is sent. */
-    private int open = 1;
+    private int underWay;
+    private long beatNanos = SHORTEST_BEAT_NANOS;
 
-    Shoppers(Caller caller, Visits visits, Schedule schedule, long startMicros, int loop, int loops) {
+    Shoppers(Caller caller, Fates fates, Visits visits, Schedule schedule, long startMicros, Stop stop) {
         this.caller = caller;
+        this.fates = fates;
         this.visits = visits;
         this.schedule = schedule;
         this.startMicros = startMicros;
-        this.loops = loops;
-        this.nextOrder = loop;
-        this.nextWalk = loop + 1L;
+        this.stop = stop;
     }
 
     /** Completes when every request has ended and is in the history. */
     CompletableFuture<Void> start() {
-        caller.client().loop().execute(this::offer);
+        caller.lane.loop().execute(this::beat);
         return done;
     }
 
-    private void offer() {
-        long now = caller.clock().micros();
-        for (int sent = 0; nextOrder < schedule.orders() && !caller.stop().requested(); sent++) {
-            long due = startMicros + schedule.dueMicros(nextOrder);
-            if (due > now || sent == MOST_ORDERS_A_TURN) {
-                long sleep = due > now ? Math.clamp(due - now, SHORTEST_SLEEP_MICROS, LONGEST_SLEEP_MICROS) : 0;
-                caller.client().loop().schedule(Duration.of(sleep, ChronoUnit.MICROS), this::offer);
-                return;
-            }
-            if (open < MOST_OPEN) {
-                caller.meter().offered(due, caller.clock().micros());
-                Visit visit = visits.draw(nextOrder);
-                new Shopper(visit.customer(), visit.looks()).arrive(visit, due);
-            } else {
-                caller.meter().skipped();
-            }
-            nextOrder += loops;
-        }
-        close();
+    /** Once the run is stopping, the work runs at once, and is expected to send nothing. */
+    void at(long dueMicros, Runnable work) {
+        agenda.add(new Task(dueMicros, work));
     }
 
-    private void close() {
-        if (--open == 0) {
-            done.complete(null);
-        }
+    boolean stopping() {
+        return stop.requested();
     }
 
-    private void after(Duration delay, Runnable task) {
-        if (delay.isZero()) {
-            task.run();
-            return;
-        }
-        open++;
-        caller.client().loop().schedule(delay, () -> {
-            task.run();
-            close();
+    void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> then) {
+        underWay++;
+        caller.call(request, throughOtherNode, answer -> {
+            underWay--;
+            caller.meter.ended(answer);
+            if (answer.hasPlace()) {
+                long wanted = (answer.getAnsweredMicros() - answer.getSentMicros()) * 1_000 / ACCEPT_TO_BEAT;
+                beatNanos += (Math.clamp(wanted, SHORTEST_BEAT_NANOS, LONGEST_BEAT_NANOS) - beatNanos) / SMOOTHING;
+            }
+            then.accept(answer);
         });
     }
 
-    /** Lives for seconds, so it doesn't keep the basket, which the collector would copy in every pause. */
-    private final class Shopper {
-        private final String customer;
-        private final List<Visit.Look> looks;
-        private int sendsLeft;
-        private Outcome best = Outcome.ERROR;
-        private String cause = "";
-
-        Shopper(String customer, List<Visit.Look> looks) {
-            this.customer = customer;
-            this.looks = looks;
+    private void beat() {
+        long now = caller.clock.micros();
+        boolean behind = offer(now) == MOST_SENT_A_BEAT;
+        // What waits belongs to orders that are already sent, and so has a larger share.
+        for (int room = 4 * MOST_SENT_A_BEAT; isDue(now); room--) {
+            if (room == 0) {
+                behind = true;
+                break;
+            }
+            agenda.remove().work().run();
         }
-
-        void arrive(Visit visit, long due) {
-            sendsLeft = visit.duplicateAfter().isPresent() ? 2 : 1;
-            call(request(due).setPlace(visit.place()), false, this::onPlaced);
-            visit.duplicateAfter()
-                    .ifPresent(delay -> after(
-                            delay,
-                            () -> call(
-                                    request(due + delay.toNanos() / 1_000)
-                                            .setPlace(visit.place().toBuilder().setDuplicate(true)),
-                                    true,
-                                    this::onPlaced)));
+        if ((stopping() || nextOrder == schedule.orders()) && agenda.isEmpty() && underWay == 0) {
+            done.complete(null);
+            return;
         }
+        long spentNanos = (caller.clock.micros() - now) * 1_000;
+        caller.lane.loop().schedule(Duration.ofNanos(behind ? 0 : beatNanos - spentNanos), this::beat);
+    }
 
-        /** An order is counted once: as accepted at its first 202, or else by the most telling answer to its sends. */
-        private void onPlaced(Exchange answer) {
-            sendsLeft--;
-            if (best == Outcome.SUCCEEDED) {
-                return;
+    private boolean isDue(long now) {
+        Task next = agenda.peek();
+        return next != null && (next.dueMicros() <= now || stopping());
+    }
+
+    private int offer(long now) {
+        int sent = 0;
+        for (; nextOrder < schedule.orders() && sent < MOST_SENT_A_BEAT && !stopping(); nextOrder++) {
+            long due = startMicros + schedule.dueMicros(nextOrder);
+            if (due > now) {
+                break;
             }
-            Outcome outcome = Outcome.of(answer);
-            if (outcome.compareTo(best) <= 0) {
-                best = outcome;
-                cause = Outcome.cause(answer);
+            if (!caller.lane.customers().has(visits.customer(nextOrder))) {
+                continue;
             }
-            if (best == Outcome.SUCCEEDED || sendsLeft == 0) {
-                caller.meter().decided(best, cause);
-            }
-            if (best == Outcome.SUCCEEDED) {
-                String id = answer.getOrders(0).getId();
-                long accepted = answer.getAnsweredMicros();
-                for (Visit.Look look : looks) {
-                    after(
-                            look.after(),
-                            () -> look(look, id, accepted + look.after().toNanos() / 1_000));
-                }
+            sent++;
+            if (underWay + agenda.size() < MOST_OPEN) {
+                caller.meter.offered(due, caller.clock.micros());
+                Shopper.arrive(this, visits.draw(nextOrder), nextOrder, due);
+            } else {
+                caller.meter.count(due, Tally.SKIPPED);
             }
         }
-
-        private void look(Visit.Look look, String id, long due) {
-            switch (look.kind()) {
-                case ORDER ->
-                    call(request(due).setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
-                case LIST -> walk(firstPage(PAGE), 1, due, look.throughOtherNode());
-                case WALK -> walk(firstPage(WALK_PAGE), WALK_PAGES, due, look.throughOtherNode());
-            }
-        }
-
-        private ListPage.Builder firstPage(int limit) {
-            nextWalk += loops;
-            return ListPage.newBuilder().setLimit(limit).setWalk(nextWalk);
-        }
-
-        private void walk(ListPage.Builder page, int pages, long due, boolean throughOtherNode) {
-            call(request(due).setList(page), throughOtherNode, answer -> {
-                if (pages > 1 && !answer.getNextCursor().isEmpty()) {
-                    walk(
-                            page.setCursor(answer.getNextCursor()),
-                            pages - 1,
-                            answer.getAnsweredMicros(),
-                            throughOtherNode);
-                }
-            });
-        }
-
-        private Exchange.Builder request(long due) {
-            return Exchange.newBuilder().setCustomer(customer).setDueMicros(due);
-        }
-
-        private void call(Exchange.Builder request, boolean throughOtherNode, Consumer<Exchange> then) {
-            open++;
-            String owner = caller.routes().owner(customer);
-            caller.call(request, throughOtherNode ? caller.routes().otherThan(owner) : owner, answer -> {
-                caller.meter().ended(answer);
-                then.accept(answer);
-                close();
-            });
-        }
+        return sent;
     }
 }

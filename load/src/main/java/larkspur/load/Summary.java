@@ -1,5 +1,7 @@
 package larkspur.load;
 
+import java.io.PrintWriter;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -19,24 +21,30 @@ public record Summary(
         long unknown,
         long errors,
         long readsFailed,
+        long retried,
+        long failedAfterOneRetry,
         Map<String, Long> refusedByCode,
         Map<String, Long> failedTries,
         Map<String, Long> statuses,
         double settledPerSecond,
         boolean settleOverheadSampled,
-        Details latency,
+        long settleOverheadMissed,
+        Map<String, Latency> latency,
+        List<Slow> slowest,
         Setup run) {
 
-    /** Each kind of latency in full. */
-    public record Details(Latency accept, Latency read, Latency list, Latency settleOverhead, Latency sendLag) {}
-
-    /** One kind. */
+    /** One kind of latency in full. */
     public record Latency(
             long count,
             @Nullable Double p50Ms,
             @Nullable Double p99Ms,
+            @Nullable Double p999Ms,
             @Nullable Double maxMs,
-            @Nullable Double worstMinuteP99Ms) {}
+            @Nullable Double worstMinuteP99Ms,
+            @Nullable Integer worstMinuteFromS) {}
+
+    /** The slowest request that was due in some second. The node and the status are those of its last try. */
+    public record Slow(double ms, double dueS, String kind, String customer, int tries, String node, int status) {}
 
     /** What was run. {@code stopped} says why it ended early or failed, and is null if it did neither. */
     public record Setup(
@@ -44,7 +52,10 @@ public record Summary(
             double rate,
             double durationS,
             long seed,
-            String history,
+            @Nullable Integer part,
+            int parts,
+            @Nullable String history,
+            String series,
             @Nullable String stopped) {}
 
     /** On one line. */
@@ -53,5 +64,24 @@ public record Summary(
                 .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
                 .build()
                 .writeValueAsString(this);
+    }
+
+    /** Prints what went wrong and then the JSON, and returns the exit code. */
+    int report(PrintWriter out, PrintWriter err) {
+        String failure = run.stopped();
+        if (failure == null && offered > 0 && accepted + refused == 0) {
+            failure = "The cluster neither accepted nor refused any order: " + failedTries;
+        }
+        if (failure != null) {
+            err.println(failure);
+        }
+        if (settled < accepted) {
+            err.printf("%,d accepted orders were not seen to settle. Last seen: %s%n", accepted - settled, statuses);
+        }
+        if (settleOverheadMissed > 0) {
+            err.printf("The ledgers of %,d sampled orders could not be read.%n", settleOverheadMissed);
+        }
+        out.println(toJson());
+        return failure == null ? 0 : 1;
     }
 }

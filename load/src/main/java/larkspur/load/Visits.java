@@ -17,11 +17,13 @@ import org.apache.commons.rng.sampling.distribution.SharedStateDiscreteSampler;
 
 /** Draws a workload's shoppers. Each depends only on the seed and its number, so any thread can draw any of them. */
 final class Visits {
-    /** Longer than 99% of orders live on flash, so that looks catch every step and most orders are seen final. */
+    /** When the last look comes. Nearly every order of flash is final by then, and needs no read after the run. */
     private static final Duration LOOKING = Duration.ofSeconds(4);
 
     private static final double WALK_SHARE = 0.1;
     private static final HexFormat HEX = HexFormat.of();
+
+    private record Who(String customer, List<Workload.Mark> marks) {}
 
     private final Workload workload;
     private final long firstSeed;
@@ -62,20 +64,39 @@ final class Visits {
         return Math.round(orders * kept * workload.skus().saleShare() / saleSkus.size());
     }
 
-    Visit draw(long number) {
-        UniformRandomProvider random = new SplittableRandom(firstSeed + number)::nextLong;
+    /** Far cheaper than the whole visit, since every lane asks it of every order. */
+    String customer(long number) {
+        return who(number, random(number)).customer();
+    }
+
+    private UniformRandomProvider random(long number) {
+        return new SplittableRandom(firstSeed + number)::nextLong;
+    }
+
+    private Who who(long number, UniformRandomProvider random) {
         String customer = random.nextDouble() < workload.customers().hotShare()
                 ? "reseller-" + (1 + random.nextInt(workload.customers().hotAccounts()))
                 : "customer-" + customers.withUniformRandomProvider(random).sample();
-        Contents.Builder contents = Contents.newBuilder().setCurrency("USD").addAllLines(lines(random));
-        String tokenPrefix = "tok";
+        List<Workload.Mark> marks = new ArrayList<>();
         for (Workload.Mark mark : workload.marks()) {
             if (random.nextDouble() < mark.share() || mark.order() == number + 1) {
+                marks.add(mark);
                 customer = mark.customer().isEmpty() ? customer : mark.customer();
-                tokenPrefix = mark.tokenPrefix().isEmpty() ? tokenPrefix : mark.tokenPrefix();
-                if (!mark.skuPrefix().isEmpty()) {
-                    contents.setLines(contents.getLinesCount() - 1, line(mark.skuPrefix() + random.nextInt(1_000), 1));
-                }
+            }
+        }
+        return new Who(customer, marks);
+    }
+
+    Visit draw(long number) {
+        UniformRandomProvider random = random(number);
+        Who who = who(number, random);
+        String customer = who.customer();
+        Contents.Builder contents = Contents.newBuilder().setCurrency("USD").addAllLines(lines(random));
+        String tokenPrefix = "tok";
+        for (Workload.Mark mark : who.marks()) {
+            tokenPrefix = mark.tokenPrefix().isEmpty() ? tokenPrefix : mark.tokenPrefix();
+            if (!mark.skuPrefix().isEmpty()) {
+                contents.setLines(contents.getLinesCount() - 1, line(mark.skuPrefix() + random.nextInt(1_000), 1));
             }
         }
         Contents.Address.Builder address = Addresses.of(customer);
@@ -130,8 +151,8 @@ final class Visits {
             if (random.nextDouble() < reads.listShare()) {
                 kind = random.nextDouble() < WALK_SHARE ? Visit.Kind.WALK : Visit.Kind.LIST;
             }
-            looks.add(new Visit.Look(
-                    kind, i == 0 ? Duration.ZERO : sometime(random), random.nextDouble() < reads.otherNodeShare()));
+            Duration after = i == 0 ? Duration.ZERO : i == reads.perOrder() - 1 ? LOOKING : sometime(random);
+            looks.add(new Visit.Look(kind, after, random.nextDouble() < reads.otherNodeShare()));
         }
         return looks;
     }

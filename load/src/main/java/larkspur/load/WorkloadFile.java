@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import tools.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -46,8 +47,8 @@ final class WorkloadFile {
 
     private WorkloadFile() {}
 
-    /** A rate or a duration that is given replaces the workload's own. */
-    static Workload read(String nameOrFile, @Nullable Double rate, @Nullable Duration duration) {
+    /** A rate or a duration that is given replaces the workload's own, and steps join its timeline. */
+    static Workload read(String nameOrFile, @Nullable Double rate, @Nullable Duration duration, List<RateStep> steps) {
         if (!BUILT_IN.contains(nameOrFile) && !Files.exists(Path.of(nameOrFile))) {
             throw new LoadException("No workload '%s': it is not a file, and the built-in ones are %s"
                     .formatted(nameOrFile, String.join(", ", BUILT_IN)));
@@ -59,6 +60,12 @@ final class WorkloadFile {
             }
             if (duration != null) {
                 json.put("duration", duration.toMillis() + "ms");
+            }
+            if (!steps.isEmpty()) {
+                List<Field> own = new Field("", json).get("timeline").list();
+                ArrayNode timeline = json.putArray("timeline");
+                own.forEach(step -> timeline.add(step.json()));
+                steps.forEach(step -> timeline.addObject().put("at", step.at().toMillis() + "ms").put("rate", step.rate()));
             }
             String name = String.valueOf(Path.of(nameOrFile).getFileName()).replaceFirst("\\.json$", "");
             return check(name, new Field("", json));

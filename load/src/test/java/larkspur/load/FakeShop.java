@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetAddress;
@@ -34,6 +35,9 @@ final class FakeShop implements AutoCloseable {
 
     final List<HttpServer> servers;
     final List<URI> urls;
+    /** How far ahead the nodes' clock is. */
+    volatile Duration skew = Duration.ZERO;
+
     volatile String statusOnceRead = "confirmed";
     /** Given the server's number, answers in its place or returns null. */
     volatile BiFunction<Integer, HttpRequest, HttpResponse> override = (_, _) -> null;
@@ -84,7 +88,7 @@ final class FakeShop implements AutoCloseable {
         if (path[1].equals("healthz")) {
             return json(200, Map.of());
         }
-        boolean operators = path[2].equals("dead-letters") || path[2].equals("replays");
+        boolean operators = path[2].equals("replays");
         if (!(operators ? "Bearer ops" : "Bearer shop").equals(request.headers().get("authorization"))) {
             return problem(401, "unauthorized");
         }
@@ -100,10 +104,12 @@ final class FakeShop implements AutoCloseable {
                                                 .toList(),
                                 "shards",
                                         IntStream.range(0, NODES)
-                                                .mapToObj(shard -> Map.of("nodes", List.of(shard, (shard + 1) % NODES)))
+                                                .mapToObj(shard -> Map.of("first_bucket", new Part(shard + 1, NODES).firstBucket(), "nodes", List.of(shard, (shard + 1) % NODES)))
                                                 .toList()));
-            case "dead-letters" -> json(200, Map.of());
             case "replays" -> {
+                if (request.method().equals("GET")) {
+                    yield problem(404, "not_found");
+                }
                 control("cluster", request);
                 yield json(202, Map.of());
             }
@@ -126,7 +132,7 @@ final class FakeShop implements AutoCloseable {
         order.put("id", "o" + ordersByKey.size())
                 .put("customer", customer)
                 .put("version", 1)
-                .put("status", "pending")
+                .put("status", "pending").put("accepted_at", Instant.now().plus(skew).toString())
                 .putNull("reason");
         ordersByKey.put(key, order);
         ordersById.put(order.get("id").asString(), order);
@@ -142,7 +148,7 @@ final class FakeShop implements AutoCloseable {
                 order.putArray("history")
                         .addObject()
                         .put("outcome", "booked")
-                        .put("at", Instant.now().toString());
+                        .put("at", Instant.now().plus(skew).toString());
             }
         }
         return json(200, order);

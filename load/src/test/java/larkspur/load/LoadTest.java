@@ -1,5 +1,13 @@
 package larkspur.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.withinPercentage;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import larkspur.transport.HttpResponse;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +55,7 @@ class LoadTest {
         assertThat(List.of(summary.offered(), summary.accepted(), summary.settled()))
                 .containsOnly(500L);
         assertThat(shop.ordersByKey).hasSize(500);
-        assertThat(summary.latency().settleOverhead().count()).isEqualTo(500);
+        assertThat(summary.latency().get("settle_overhead").count()).isEqualTo(500);
         assertThat(shop.controls)
                 .filteredOn(control -> control.matches("warehouse /sim/stock/SALE-.* \\{\"units\":11}"))
                 .hasSize(3);
@@ -108,7 +116,7 @@ class LoadTest {
         shop.statusOnceRead = "pending";
 
         Summary summary = new Load(
-                        shop.target(dir), new Load.Options("plain", 200.0, Duration.ofMillis(500), 1L, Duration.ZERO))
+                        shop.target(dir), new Load.Options("plain", 200.0, List.of(), Duration.ofMillis(500), 1L, Duration.ZERO, Part.WHOLE, null))
                 .run(_ -> {});
 
         assertThat(summary.settled()).isZero();
@@ -121,27 +129,100 @@ class LoadTest {
         Set<String> seen = new HashSet<>();
         shop.override = (_, request) -> {
             String key = request.headers().get("idempotency-key");
-            return key != null && seen.add(key) ? FakeShop.problem(503, "overloaded") : null;
+            return key != null && seen.add(key) ? FakeShop.problem(503, "unavailable") : null;
         };
 
         Summary summary = run("plain", 200);
 
         assertThat(summary.accepted()).isEqualTo(100);
-        assertThat(summary.failedTries()).containsEntry("overloaded", 100L);
+        assertThat(summary.failedTries()).containsEntry("unavailable", 100L);
+        assertThat(summary.retried()).isEqualTo(100);
+        assertThat(summary.failedAfterOneRetry()).isZero();
+        assertThat(summary.slowest().getFirst().tries()).isEqualTo(2);
+        assertThat(summary.slowest().getFirst().ms()).isCloseTo(summary.latency().get("accept").maxMs(), withinPercentage(2));
         assertThat(exchanges().stream()
                         .filter(Exchange::hasPlace)
                         .collect(groupingBy(Exchange::getPlace))
                         .values())
                 .hasSize(100)
                 .allSatisfy(tries -> {
-                    assertThat(tries).extracting(Exchange::getProblem).containsExactly("overloaded", "");
+                    assertThat(tries).extracting(Exchange::getProblem).containsExactly("unavailable", "");
                     assertThat(tries.get(1).getNode()).isNotEqualTo(tries.get(0).getNode());
                     assertThat(tries.get(1).getDueMicros())
                             .isEqualTo(tries.get(0).getDueMicros());
                 });
-        assertThat(summary.latency().accept().p50Ms())
+        assertThat(summary.latency().get("accept").p50Ms())
                 .as("the pause before a resend counts")
                 .isGreaterThanOrEqualTo(10);
+    }
+
+    @Test
+    void readsAnOpenOrderAgainUntilItIsFinal() {
+        Set<String> read = new HashSet<>();
+        shop.override = (_, request) -> request.path().contains("/orders/") && read.add(request.path())
+                ? HttpResponse.of(200, "application/json", "{}".getBytes(UTF_8))
+                : null;
+
+        assertThat(run("plain", 200).statuses()).isEqualTo(Map.of("confirmed", 100L));
+    }
+
+    @Test
+    void aNodesClockDoesNotCountAsSettling() {
+        shop.skew = Duration.ofHours(1);
+
+        assertThat(run("plain", 200).latency().get("settle_overhead").maxMs()).isBetween(0.1, 600_000.0);
+    }
+
+    @Test
+    void partsSendTheSaleThatOneLoadWouldAndAddUpToIt() throws IOException {
+        String workload = file("""
+                {"marks": [{"share": 0.1, "customer": "watched"}],
+                 "timeline": [{"at": 0, "provider": "payment", "faults": [{"fault": "slow"}]}]}""");
+        List<RateStep> steps = List.of(new RateStep(Duration.ofSeconds(1), 300));
+        // Near enough to keep the test short, so a busy machine may have to try a later start.
+        List<Summary> parts = List.of();
+        for (int lead = 3; parts.isEmpty(); lead *= 2) {
+            Instant start = Instant.now().plusSeconds(lead);
+            parts = runTogether(IntStream.rangeClosed(1, 3).mapToObj(number -> new Load.Options(
+                    workload, 100.0, steps, Duration.ofSeconds(2), 7L, Duration.ofMinutes(1), new Part(number, 3), start)), lead);
+        }
+
+        Visits whole = new Visits(WorkloadFile.read(workload, 100.0, Duration.ofSeconds(2), steps), 7);
+        List<String> keys = new ArrayList<>();
+        for (Summary part : parts) {
+            History history = History.open(Path.of(part.run().history()));
+            assertThat(exchanges(history)).isNotEmpty().allSatisfy(exchange -> {
+                assertThat(history.part().has(exchange.getCustomer())).isTrue();
+                assertThat(exchange.getNode()).isEqualTo(shop.urls.get(history.part().number() - 1).toString());
+            });
+            assertThat(history.events().stream().anyMatch(event -> event.getKind() == Event.Kind.FAULTS))
+                    .isEqualTo(history.part().number() == 1);
+            exchanges(history).stream().filter(Exchange::hasPlace).forEach(place -> keys.add(place.getPlace().getKey()));
+        }
+        assertThat(keys).containsExactlyInAnyOrderElementsOf(
+                LongStream.range(0, 400).mapToObj(number -> whole.draw(number).place().getKey()).toList());
+
+        assertThat(merge(dir.toString())).isZero();
+        JsonNode merged = JsonMapper.shared().readTree(out.toString());
+        assertThat(List.of(merged.get("settled").asInt(), merged.at("/latency/accept/count").asInt())).containsOnly(400);
+        assertThat(merged.at("/latency/accept/max_ms").asDouble())
+                .isEqualTo(parts.stream().mapToDouble(part -> part.latency().get("accept").maxMs()).max().orElseThrow());
+        assertThat(Files.readAllLines(dir.resolve("all.csv")).subList(1, 3))
+                .extracting(row -> row.split(",", -1)[2])
+                .containsExactly("100", "300");
+
+        assertThat(merge(parts.get(0).run().history(), parts.get(2).run().history())).isOne();
+        assertThat(err.toString()).contains("these are missing: [2]");
+    }
+
+    @Test
+    void aPartNeedsAStartThatIsStillToCome() throws IOException {
+        assertThat(command("--part=1/2")).isOne();
+        assertThat(command("--part=1/2", "--start-at=2020-01-01 00:00:00+01:00")).isOne();
+        assertThat(command("--part=0/2")).isEqualTo(2);
+
+        assertThat(err.toString()).containsSubsequence("the same --start-at", "too late", "Parts count from 1");
+        assertThat(shop.ordersByKey).isEmpty();
     }
 
     @Test
@@ -201,7 +282,7 @@ class LoadTest {
         String workload =
                 file("{\"timeline\": [{\"at\": 0, \"provider\": \"payment\", \"faults\": [{\"fault\": \"hang\"}]}]}");
         Load load = new Load(
-                shop.target(dir), new Load.Options(workload, 100.0, Duration.ofHours(1), null, Duration.ofHours(1)));
+                shop.target(dir), new Load.Options(workload, 100.0, List.of(), Duration.ofHours(1), null, Duration.ofHours(1), Part.WHOLE, null));
 
         Summary summary = load.run(_ -> {
             if (shop.controls.getLast().contains("hang")) {
@@ -250,6 +331,34 @@ class LoadTest {
         assertThat(shop.ordersByKey).isEmpty();
     }
 
+    /** Empty if one of them was not ready in time. */
+    private List<Summary> runTogether(Stream<Load.Options> parts, int folder) {
+        List<CompletableFuture<Summary>> runs = parts.map(options -> CompletableFuture.supplyAsync(
+                        () -> new Load(shop.target(dir.resolve("try-" + folder)), options).run(_ -> {}),
+                        Thread::startVirtualThread))
+                .toList();
+        List<Summary> summaries = new ArrayList<>();
+        for (CompletableFuture<Summary> run : runs) {
+            try {
+                summaries.add(run.join());
+            } catch (CompletionException e) {
+                assertThat(e).hasMessageContaining("too late");
+            }
+        }
+        return summaries.size() == runs.size() ? summaries : List.of();
+    }
+
+    private int merge(String... paths) {
+        return execute(Stream.concat(Stream.of("merge", "--series=" + dir.resolve("all.csv")), Stream.of(paths)));
+    }
+
+    private int execute(Stream<String> arguments) {
+        return new CommandLine(new LoadCommand())
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(arguments.toArray(String[]::new));
+    }
+
     private int command(String... flags) throws IOException {
         Target target = shop.target(dir);
         Files.writeString(
@@ -264,20 +373,13 @@ class LoadTest {
                                         target.nodes().stream()
                                                 .map(url -> Map.of("url", url, "pid", 1))
                                                 .toList())));
-        return new CommandLine(new LoadCommand())
-                .setOut(new PrintWriter(out, true))
-                .setErr(new PrintWriter(err, true))
-                .execute(Stream.concat(
-                                Stream.of(
-                                        "--dir", dir.toString(), "--workload=plain", "--rate=100", "--duration=100ms"),
-                                Stream.of(flags))
-                        .toArray(String[]::new));
+        return execute(Stream.concat(Stream.of("--dir", dir.toString(), "--workload=plain", "--rate=100", "--duration=100ms"), Stream.of(flags)));
     }
 
     private Summary run(String workload, double rate) {
         return new Load(
                         shop.target(dir),
-                        new Load.Options(workload, rate, Duration.ofMillis(500), 1L, Duration.ofMinutes(1)))
+                        new Load.Options(workload, rate, List.of(), Duration.ofMillis(500), 1L, Duration.ofMinutes(1), Part.WHOLE, null))
                 .run(_ -> {});
     }
 
@@ -296,7 +398,10 @@ class LoadTest {
     }
 
     private List<Exchange> exchanges() throws IOException {
-        History history = history();
+        return exchanges(history());
+    }
+
+    private static List<Exchange> exchanges(History history) throws IOException {
         List<Exchange> exchanges = new ArrayList<>();
         for (int partition = 0; partition < History.PARTITIONS; partition++) {
             history.read(partition, exchanges::add);

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class MeasuresTest {
     @Test
-    void overheadIsWhatNoForwardCallCovers() {
+    void providersHoldAnOrderOnlyDuringItsAnsweredForwardCalls() {
         Stream<String> ledger = Stream.of(
                 call("book", 700, 990),
                 call("authorize", 10, 410),
@@ -19,18 +19,28 @@ class MeasuresTest {
                 call("capture", 992, 1_200),
                 "{\"operation\": \"reserve\", \"received_at\": \"1970-01-01T00:00:00.430Z\", \"answered_at\": null}");
 
-        assertThat(Overhead.micros(0, 1_000_000, ledger)).isEqualTo((1_000 - 410 - 20 - 290) * 1_000);
+        assertThat(Overhead.heldMicros(0, 1_000_000, ledger)).isEqualTo((410 + 20 + 290) * 1_000);
     }
 
     @Test
-    void oneBadMinuteShowsThoughTheWholeRunHidesIt() {
-        Latencies latencies = new Latencies(0, Duration.ofMinutes(10));
-        for (long second = 0; second < 600; second++) {
-            latencies.add(second * 1_000_000, second == 200 || second == 201 ? 500_000 : 10_000);
+    void aBadMinuteShowsThoughTheWholeRunAndTheClocksMinutesHideIt() {
+        WorstMinute minute = new WorstMinute(Tally.Kind.ACCEPT, 600);
+        Tally whole = new Tally();
+        for (int second = 0; second < 604; second++) {
+            Tally tally = new Tally();
+            for (int request = 0; request < 100; request++) {
+                tally.took(Tally.Kind.ACCEPT, (second == 239 || second == 240) && request < 50 ? 500_000 : 10_000);
+            }
+            Tally stored = Tally.of(tally.stored());
+            minute.add(stored);
+            whole.add(stored);
         }
 
-        assertThat(latencies.summary().p99Ms()).isBetween(10.0, 10.1);
-        assertThat(latencies.summary().worstMinuteP99Ms()).isBetween(500.0, 505.0);
+        Summary.Latency latency = minute.summary(whole);
+        assertThat(latency.count()).isEqualTo(60_400);
+        assertThat(latency.p99Ms()).isBetween(10.0, 10.1);
+        assertThat(latency.worstMinuteP99Ms()).isBetween(500.0, 505.0);
+        assertThat(latency.worstMinuteFromS()).isEqualTo(181);
     }
 
     private static String call(String operation, long fromMillis, long untilMillis) {

@@ -93,6 +93,7 @@ class VisitsTest {
         assertShare(looks, look -> look.kind() != Visit.Kind.ORDER, 0.1);
         assertShare(looks, Visit.Look::throughOtherNode, 0.1);
         assertShare(looks, look -> look.after().isZero(), 1 / 3.0);
+        assertShare(looks, look -> look.after().equals(Duration.ofSeconds(4)), 1 / 3.0);
     }
 
     @Test
@@ -179,7 +180,7 @@ class VisitsTest {
     }
 
     private static Visits visits(String workload, long seed) {
-        return new Visits(WorkloadFile.read(workload, null, null), seed);
+        return new Visits(WorkloadFile.read(workload, null, null, List.of()), seed);
     }
 
     private static List<Visit> draw(Visits visits, int count) {

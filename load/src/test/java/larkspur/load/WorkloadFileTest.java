@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -25,7 +26,7 @@ class WorkloadFileTest {
                         .toList());
         for (String name : WorkloadFile.BUILT_IN) {
             // That one goes down to a quarter of its rate halfway.
-            assertThat(new Schedule(WorkloadFile.read(name, 10.0, Duration.ofSeconds(3))).orders())
+            assertThat(new Schedule(WorkloadFile.read(name, 10.0, Duration.ofSeconds(3), List.of())).orders())
                     .isEqualTo(name.equals("long-outage") ? 19 : 30);
         }
     }
@@ -77,6 +78,6 @@ class WorkloadFileTest {
 
     private Workload read(String json) throws IOException {
         return WorkloadFile.read(
-                Files.writeString(dir.resolve("mine.json"), json).toString(), null, null);
+                Files.writeString(dir.resolve("mine.json"), json).toString(), null, null, List.of());
     }
 }

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.client.ApiRequests;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ final class Clients {
 
     /** Places, reads or lists. */
     void shop(Exchange.Builder asked, Consumer<Exchange> then) {
-        record(asked, Requests.toHttp(asked.build(), STOREFRONT), then);
+        record(asked, Requests.toHttp(asked, new ApiRequests(Fleet.STOREFRONT_KEY)), then);
     }
 
     void awaitChange(SeenOrder order, Duration wait, Consumer<Exchange> then) {

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * A file of protobuf records: a magic number, a version, then blocks, each a length and a checksummed Zstandard frame
  * of whole records. A block stands alone, so a file that was cut short reads up to its last whole block.
  */
-final class Blocks implements Closeable {
+public final class Blocks implements Closeable {
     private static final int MAGIC = 0x4c4b4853;
     private static final int VERSION = 1;
     private static final int FULL_BYTES = 4 << 20;
@@ -33,13 +33,13 @@ final class Blocks implements Closeable {
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1).setChecksum(true);
     private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
 
-    Blocks(Path path) throws IOException {
+    public Blocks(Path path) throws IOException {
         file = Files.newOutputStream(path, StandardOpenOption.CREATE_NEW);
         file.write(ByteBuffer.allocate(8).putInt(MAGIC).putInt(VERSION).array());
     }
 
     /** Buffers the record. If flushes have fallen behind, the caller pays for one, which bounds the buffer. */
-    void add(MessageLite record) throws IOException {
+    public void add(MessageLite record) throws IOException {
         boolean full;
         synchronized (pending) {
             record.writeDelimitedTo(pending);
@@ -50,7 +50,7 @@ final class Blocks implements Closeable {
         }
     }
 
-    synchronized void flush() throws IOException {
+    public synchronized void flush() throws IOException {
         byte[] records;
         synchronized (pending) {
             records = pending.toByteArray();
@@ -73,7 +73,7 @@ final class Blocks implements Closeable {
         }
     }
 
-    static <T extends MessageLite> void read(Path path, Parser<T> parser, Consumer<? super T> each) throws IOException {
+    public static <T extends MessageLite> void read(Path path, Parser<T> parser, Consumer<? super T> each) throws IOException {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
             ByteBuffer head = ByteBuffer.wrap(in.readNBytes(8));
             if (head.remaining() < 8) {

@@ -1,0 +1,128 @@
+package larkspur.load;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import larkspur.load.Tally.Kind;
+import larkspur.load.history.Blocks;
+import larkspur.load.v1.Measure;
+import larkspur.load.v1.SlowRequest;
+import larkspur.load.v1.StoredTally;
+
+/** Adds up the measures of a sale's parts. A load sums itself up in just this way, as the only part. */
+final class Results {
+    private static final int SLOWEST_SHOWN = 10;
+
+    private final List<Path> files = new ArrayList<>();
+    private final List<Measure.Beginning> beginnings = new ArrayList<>();
+    private final TreeMap<Integer, List<ByteString>> seconds = new TreeMap<>();
+    private final List<String> ends = new ArrayList<>();
+
+    /** Refuses the measures of a load that was killed or still runs: figures without its last requests would flatter it. */
+    Results read(Path file) throws IOException {
+        files.add(file);
+        Blocks.read(file, Measure.parser(), measure -> {
+            switch (measure.getKindCase()) {
+                case BEGINNING -> beginnings.add(measure.getBeginning());
+                case SECOND ->
+                    seconds.computeIfAbsent(measure.getSecond().getNumber(), _ -> new ArrayList<>())
+                            .add(measure.getSecond().getTally());
+                case END -> ends.add(measure.getEnd().getStopped());
+                case KIND_NOT_SET -> {}
+            }
+        });
+        if (ends.size() != files.size()) {
+            throw new LoadException(file + " has no end: its load was killed, or still runs");
+        }
+        return this;
+    }
+
+    /** Also writes the series. */
+    Summary summary(Path seriesFile) throws IOException {
+        Measure.Beginning sale = beginnings.getFirst();
+        Map<Kind, WorstMinute> minutes = new EnumMap<>(Kind.class);
+        for (Kind kind : Kind.values()) {
+            minutes.put(kind, new WorstMinute(kind, Math.ceilDiv(sale.getDurationMicros(), 1_000_000)));
+        }
+        Tally whole = new Tally();
+        List<SlowRequest> slowest = new ArrayList<>();
+        try (Series series = new Series(seriesFile)) {
+            for (int number = 0; !seconds.isEmpty() && number <= seconds.lastKey(); number++) {
+                Tally second = new Tally();
+                for (ByteString stored : seconds.getOrDefault(number, List.of())) {
+                    second.add(Tally.of(StoredTally.parseFrom(stored)));
+                }
+                series.add(number + 1, second);
+                minutes.values().forEach(minute -> minute.add(second));
+                slowest.add(second.slowest());
+                whole.add(second);
+            }
+        }
+        Map<String, Summary.Latency> latency = new TreeMap<>();
+        minutes.forEach((kind, minute) -> latency.put(kind.word(), minute.summary(whole)));
+        return new Summary(
+                whole.get(Tally.ACCEPTED),
+                whole.get(Tally.SETTLED),
+                whole.millis(Kind.ACCEPT, 99),
+                whole.millis(Kind.READ, 99),
+                whole.millis(Kind.LIST, 99),
+                whole.millis(Kind.SETTLE_OVERHEAD, 99),
+                whole.get(Tally.OFFERED),
+                whole.get(Tally.SKIPPED),
+                whole.refused(),
+                whole.get(Tally.UNKNOWN),
+                whole.get(Tally.ERRORS),
+                whole.get(Tally.READS_FAILED),
+                whole.get(Tally.RETRIED),
+                whole.get(Tally.FAILED_AFTER_ONE_RETRY),
+                whole.byWord(Tally.REFUSED),
+                whole.byWord(Tally.FAILED_TRY),
+                whole.byWord(Tally.STATUS),
+                whole.lastFinalMicros() > 0
+                        ? Math.round(1e7 * whole.get(Tally.SETTLED) / whole.lastFinalMicros()) / 10.0
+                        : 0,
+                sale.getOverheadSampled(),
+                whole.get(Tally.OVERHEAD_MISSED),
+                latency,
+                slowest(slowest),
+                setup(sale, seriesFile));
+    }
+
+    private static List<Summary.Slow> slowest(List<SlowRequest> ofEachSecond) {
+        return ofEachSecond.stream()
+                .filter(request -> request.getTries() > 0)
+                .sorted(Comparator.comparingLong(SlowRequest::getTookMicros).reversed())
+                .limit(SLOWEST_SHOWN)
+                .map(request -> new Summary.Slow(
+                        Tally.millis(request.getTookMicros()),
+                        request.getDueMicros() / 1_000 / 1_000.0,
+                        request.getKind(),
+                        request.getCustomer(),
+                        request.getTries(),
+                        request.getNode(),
+                        request.getHttpStatus()))
+                .toList();
+    }
+
+    private Summary.Setup setup(Measure.Beginning sale, Path seriesFile) {
+        String stopped = ends.stream().filter(why -> !why.isEmpty()).distinct().collect(Collectors.joining("; "));
+        boolean alone = files.size() == 1;
+        return new Summary.Setup(
+                sale.getWorkloadName(),
+                sale.getRate(),
+                sale.getDurationMicros() / 1_000 / 1_000.0,
+                sale.getSeed(),
+                alone && sale.getParts() > 1 ? sale.getPart() : null,
+                sale.getParts(),
+                alone ? String.valueOf(files.getFirst().getParent()) : null,
+                seriesFile.toString(),
+                stopped.isEmpty() ? null : stopped);
+    }
+}
