@@ -17,13 +17,13 @@ import tools.jackson.databind.json.JsonMapper;
 public final class Topology {
     private final NavigableMap<Integer, List<String>> byFirstBucket;
     private final List<String> nodes;
-    private final int nodesEver;
+    private final long version;
 
-    private Topology(NavigableMap<Integer, List<String>> byFirstBucket, int nodesEver) {
+    private Topology(NavigableMap<Integer, List<String>> byFirstBucket, long version) {
         this.byFirstBucket = byFirstBucket;
         this.nodes =
                 byFirstBucket.values().stream().flatMap(List::stream).distinct().toList();
-        this.nodesEver = nodesEver;
+        this.version = version;
     }
 
     /** Reads the answer to {@code GET /v1/topology}. Empty unless it is a map with a node for every bucket. */
@@ -46,7 +46,7 @@ public final class Topology {
                                 .toList());
             }
             return shards.containsKey(0) && !shards.containsValue(List.of())
-                    ? Optional.of(new Topology(shards, nodes.size()))
+                    ? Optional.of(new Topology(shards, map.path("version").asLong(0)))
                     : Optional.empty();
         } catch (JacksonException | IllegalArgumentException _) {
             return Optional.empty();
@@ -70,8 +70,8 @@ public final class Topology {
                 .values();
     }
 
-    /** The list of nodes only grows, so a shorter one comes from a node that has missed some news. */
+    /** A node that has missed some news gives an older map. */
     boolean olderThan(Topology other) {
-        return nodesEver < other.nodesEver;
+        return version < other.version;
     }
 }

@@ -1,12 +1,12 @@
 package larkspur.load;
 
-import java.util.stream.Stream;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -38,7 +38,10 @@ public final class ClusterOptions {
     @Option(names = "--operator-key", paramLabel = "KEY", description = "Or set LARKSPUR_OPERATOR_KEY.")
     private @Nullable String operatorKey;
 
-    @Option(names = "--payment-url", paramLabel = "URL", description = "The payment simulator: its regions in order, with commas between.")
+    @Option(
+            names = "--payment-url",
+            paramLabel = "URL",
+            description = "The payment simulator: its regions in order, with commas between.")
     private @Nullable String paymentUrl;
 
     @Option(names = "--warehouse-url", paramLabel = "URL", description = "The warehouse simulator, likewise.")

@@ -1,7 +1,5 @@
 package larkspur.load;
 
-import larkspur.client.Problem;
-import larkspur.client.Router;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -12,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import larkspur.client.Problem;
+import larkspur.client.Router;
 import larkspur.load.Workload.Simulator;
 import larkspur.load.history.HistoryWriter;
 import larkspur.load.v1.Event;
@@ -143,7 +143,8 @@ final class Controls {
             String url, String method, String path, Headers headers, Event.Builder event, JsonNode body)
             throws IOException {
         event.setBody(body.toString()).setSentMicros(clock.micros());
-        HttpClient.Result result = control.await(url, HttpRequest.of(method, path, headers, event.getBody().getBytes(UTF_8)));
+        HttpClient.Result result = control.await(
+                url, HttpRequest.of(method, path, headers, event.getBody().getBytes(UTF_8)));
         history.add(event.setAnsweredMicros(clock.micros())
                 .setHttpStatus(Client.status(result))
                 .build());

@@ -1,9 +1,9 @@
 package larkspur.load;
 
-import larkspur.client.ApiRequests;
-import larkspur.client.ClientException;
 import java.util.List;
 import java.util.stream.IntStream;
+import larkspur.client.ApiRequests;
+import larkspur.client.ClientException;
 import larkspur.client.Router;
 import larkspur.client.Topology;
 import larkspur.transport.NettyLoop;
@@ -19,7 +19,8 @@ record Lane(Part customers, NettyLoop loop, Router router) {
     static Lane open(Part customers, Target target) {
         NettyLoop loop = new NettyLoop("load-" + customers.number());
         try {
-            return new Lane(customers, loop, Router.connect(loop, target.nodes(), new ApiRequests(target.storefrontKey())));
+            return new Lane(
+                    customers, loop, Router.connect(loop, target.nodes(), new ApiRequests(target.storefrontKey())));
         } catch (ClientException e) {
             loop.close();
             throw e;

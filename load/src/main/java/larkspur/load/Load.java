@@ -1,28 +1,28 @@
 package larkspur.load;
 
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import larkspur.transport.HttpRequest;
-import larkspur.transport.HttpResponse;
 import larkspur.client.ApiRequests;
 import larkspur.client.ClientException;
 import larkspur.client.Problem;
 import larkspur.client.Router;
 import larkspur.client.Topology;
 import larkspur.client.Try;
-import java.io.IOException;
-import java.security.SecureRandom;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import larkspur.load.history.HistoryWriter;
 import larkspur.load.v1.Run;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a workload against a cluster, for the command and for programs that run one in their own process. */
@@ -59,7 +59,8 @@ public final class Load {
     /** @throws LoadException if the workload is not valid */
     public Load(Target target, Options options) {
         if (options.part().of() > 1 && options.startAt() == null) {
-            throw new LoadException("The parts of a sale need the same --start-at, such as " + Instant.now().plusSeconds(30).truncatedTo(ChronoUnit.SECONDS));
+            throw new LoadException("The parts of a sale need the same --start-at, such as "
+                    + Instant.now().plusSeconds(30).truncatedTo(ChronoUnit.SECONDS));
         }
         if (options.startAt() != null && options.startAt().isAfter(Instant.now().plus(LONGEST_WAIT))) {
             throw new LoadException("--start-at " + options.startAt() + " is more than a day away");
@@ -99,14 +100,18 @@ public final class Load {
         Schedule schedule = new Schedule(workload);
         List<Lane> lanes = new ArrayList<>();
         try (Client control = new Client()) {
-            double requests = schedule.highestRate() * (1 + workload.reads().perOrder()) / options.part().of();
+            double requests = schedule.highestRate()
+                    * (1 + workload.reads().perOrder())
+                    / options.part().of();
             int cores = Runtime.getRuntime().availableProcessors();
             for (Part customers : Lane.split(options.part(), requests, discover(control), cores)) {
                 lanes.add(Lane.open(customers, target));
             }
             RunClock clock = new RunClock();
             try (HistoryWriter history = new HistoryWriter(target.historyDir(), header(clock))) {
-                return report.apply(new Sale(target, options, workload, schedule, seed, control, lanes, clock, history, stop).run(progress));
+                return report.apply(
+                        new Sale(target, options, workload, schedule, seed, control, lanes, clock, history, stop)
+                                .run(progress));
             }
         } catch (ClientException e) {
             throw new LoadException(String.valueOf(e.getMessage()), e);
@@ -123,7 +128,11 @@ public final class Load {
         ApiRequests api = new ApiRequests(target.storefrontKey());
         try (Router router = Router.connect(control.loop, target.nodes(), api)) {
             requireKey("storefront", control, router, api.place("load", "", new byte[0]));
-            requireKey("operator", control, router, HttpRequest.get("/v1/replays/none", Requests.bearer(target.operatorKey())));
+            requireKey(
+                    "operator",
+                    control,
+                    router,
+                    HttpRequest.get("/v1/replays/none", Requests.bearer(target.operatorKey())));
             return router.topology();
         }
     }
@@ -137,7 +146,8 @@ public final class Load {
         }));
         Problem problem = last.join().problem();
         if (problem != null && (problem.status() == 401 || problem.status() == 403)) {
-            throw new LoadException("%s does not take the %s key: %s".formatted(last.join().node(), whose, problem));
+            throw new LoadException(
+                    "%s does not take the %s key: %s".formatted(last.join().node(), whose, problem));
         }
     }
 

@@ -1,11 +1,11 @@
 package larkspur.load;
 
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -75,7 +75,8 @@ public final class LoadCommand implements Callable<Integer> {
             paramLabel = "K/N",
             defaultValue = "1/1",
             converter = Part.Converter.class,
-            description = "Serves one of N ranges of customers. Give all N the same options: rates are the whole sale's.")
+            description =
+                    "Serves one of N ranges of customers. Give all N the same options: rates are the whole sale's.")
     private Part part;
 
     @Option(
@@ -92,7 +93,9 @@ public final class LoadCommand implements Callable<Integer> {
     public Integer call() {
         PrintWriter err = command.commandLine().getErr();
         try {
-            Load load = new Load(cluster.target(), new Load.Options(workload, rate, steps, duration, seed, settleTimeout, part, startAt));
+            Load load = new Load(
+                    cluster.target(),
+                    new Load.Options(workload, rate, steps, duration, seed, settleTimeout, part, startAt));
             return load.run(
                     progress -> {
                         if (progress.second() == 1 || progress.second() % SECONDS_BETWEEN_LINES == 0) {

@@ -32,7 +32,8 @@ final class MergeCommand implements Callable<Integer> {
     @Parameters(
             arity = "1..*",
             paramLabel = "PATH",
-            description = "Each part's measures.bin, or folders to search for them. The latest sale among them is taken.")
+            description =
+                    "Each part's measures.bin, or folders to search for them. The latest sale among them is taken.")
     private List<Path> paths;
 
     @Option(
@@ -70,7 +71,8 @@ final class MergeCommand implements Callable<Integer> {
                 continue;
             }
             try (Stream<Path> files = Files.walk(path.toRealPath())) {
-                for (Path file : files.filter(each -> each.endsWith(Measures.FILE)).toList()) {
+                for (Path file :
+                        files.filter(each -> each.endsWith(Measures.FILE)).toList()) {
                     readBeginning(file, found);
                 }
             }
@@ -93,7 +95,8 @@ final class MergeCommand implements Callable<Integer> {
     private static Collection<Path> partsOfLatest(Map<Path, Measure.Beginning> found) {
         Map.Entry<Path, Measure.Beginning> latest = found.entrySet().stream()
                 .max(Map.Entry.comparingByValue(Comparator.comparingLong(Measure.Beginning::getStartMicros)))
-                .orElseThrow(() -> new LoadException("Found no " + Measures.FILE + ". Each load leaves one in its folder"));
+                .orElseThrow(
+                        () -> new LoadException("Found no " + Measures.FILE + ". Each load leaves one in its folder"));
         Measure.Beginning sale = latest.getValue();
         Map<Integer, Path> parts = new TreeMap<>();
         found.forEach((file, part) -> {
@@ -101,8 +104,9 @@ final class MergeCommand implements Callable<Integer> {
                 return;
             }
             if (!part.toBuilder().setPart(sale.getPart()).build().equals(sale)) {
-                throw new LoadException("%s and %s began together, but differ in workload, rate, duration, seed or parts"
-                        .formatted(file, latest.getKey()));
+                throw new LoadException(
+                        "%s and %s began together, but differ in workload, rate, duration, seed or parts"
+                                .formatted(file, latest.getKey()));
             }
             Path twin = parts.put(part.getPart(), file);
             if (twin != null) {

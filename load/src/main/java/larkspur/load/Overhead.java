@@ -4,9 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
 import java.net.URLEncoder;
+import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -70,19 +69,21 @@ final class Overhead {
             meter.count(order.getDueMicros(), Tally.OVERHEAD_MISSED);
             return;
         }
-        ledger(target.paymentUrls(), order).thenAcceptBoth(ledger(target.warehouseUrls(), order), (payment, warehouse) -> {
-            try {
-                long from = seen.getAcceptedMicros() - CLOCK_ERROR_MICROS;
-                long until = seen.getFinalMicros() + CLOCK_ERROR_MICROS;
-                long held = heldMicros(from, until, lines(payment)) + heldMicros(from, until, lines(warehouse));
-                meter.overhead(
-                        order.getDueMicros(), seen.getFinalMicros() - order.getSkewMicros() - order.getDueMicros() - held);
-            } catch (LoadException | JacksonException | DateTimeParseException _) {
-                meter.count(order.getDueMicros(), Tally.OVERHEAD_MISSED);
-            } finally {
-                room.release();
-            }
-        });
+        ledger(target.paymentUrls(), order)
+                .thenAcceptBoth(ledger(target.warehouseUrls(), order), (payment, warehouse) -> {
+                    try {
+                        long from = seen.getAcceptedMicros() - CLOCK_ERROR_MICROS;
+                        long until = seen.getFinalMicros() + CLOCK_ERROR_MICROS;
+                        long held = heldMicros(from, until, lines(payment)) + heldMicros(from, until, lines(warehouse));
+                        meter.overhead(
+                                order.getDueMicros(),
+                                seen.getFinalMicros() - order.getSkewMicros() - order.getDueMicros() - held);
+                    } catch (LoadException | JacksonException | DateTimeException _) {
+                        meter.count(order.getDueMicros(), Tally.OVERHEAD_MISSED);
+                    } finally {
+                        room.release();
+                    }
+                });
     }
 
     void awaitAnswers() {
@@ -94,7 +95,8 @@ final class Overhead {
                 regions.get(Buckets.shardOf(Buckets.of(order.getCustomer()), regions.size()))
                         .toString(),
                 HttpRequest.get(
-                        "/sim/ledger?order=" + URLEncoder.encode(order.getId(), UTF_8) + "&customer=" + order.getCustomer(),
+                        "/sim/ledger?order=" + URLEncoder.encode(order.getId(), UTF_8)
+                                + (regions.size() > 1 ? "&customer=" + order.getCustomer() : ""),
                         Headers.NONE),
                 TIMEOUT);
     }
@@ -128,6 +130,6 @@ final class Overhead {
     }
 
     private static long time(JsonNode line, String field) {
-        return Micros.of(Instant.parse(line.path(field).asString("")));
+        return Micros.parse(line.path(field).asString(""));
     }
 }

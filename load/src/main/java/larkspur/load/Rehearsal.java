@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import larkspur.client.ApiRequests;
 import larkspur.client.Router;
-import larkspur.load.v1.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.HttpServer;
@@ -63,7 +62,14 @@ final class Rehearsal {
         RunClock clock = new RunClock();
         Stop stop = new Stop();
         CompletableFuture<Void> done = new Shoppers(
-                        new Caller(lane, api, clock, Exchange::toByteArray, new Meter(clock.micros())),
+                        new Caller(
+                                lane,
+                                api,
+                                clock,
+                                exchange -> {
+                                    var _ = exchange.toByteArray();
+                                },
+                                new Meter(clock.micros())),
                         new Fates(clock, (_, _) -> {}, _ -> {}),
                         new Visits(workload, seed),
                         new Schedule(workload),
@@ -76,7 +82,8 @@ final class Rehearsal {
     }
 
     private static byte[] map(String url) {
-        return ("{\"nodes\": [{\"url\": \"" + url + "\"}], \"shards\": [{\"first_bucket\": 0, \"nodes\": [0]}]}")
+        return ("{\"version\": 1, \"nodes\": [{\"url\": \"" + url
+                        + "\"}], \"shards\": [{\"first_bucket\": 0, \"nodes\": [0]}]}")
                 .getBytes(UTF_8);
     }
 }

@@ -1,14 +1,11 @@
 package larkspur.load;
 
-import larkspur.client.ApiRequests;
-import larkspur.load.v1.ExchangeOrBuilder;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayOutputStream;
-import java.net.URLEncoder;
+import larkspur.client.ApiRequests;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Contents;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.ExchangeOrBuilder;
 import larkspur.load.v1.Place;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
@@ -31,7 +28,11 @@ public final class Requests {
         return switch (exchange.getRequestCase()) {
             case PLACE -> api.place(customer, exchange.getPlace().getKey(), body(exchange.getPlace()));
             case READ -> api.read(customer, exchange.getRead().getOrderId());
-            case LIST -> api.list(customer, exchange.getList().getLimit(), exchange.getList().getCursor());
+            case LIST ->
+                api.list(
+                        customer,
+                        exchange.getList().getLimit(),
+                        exchange.getList().getCursor());
             case REQUEST_NOT_SET -> throw new IllegalArgumentException("an exchange without a request");
         };
     }

@@ -102,7 +102,7 @@ final class Results {
                 .limit(SLOWEST_SHOWN)
                 .map(request -> new Summary.Slow(
                         Tally.millis(request.getTookMicros()),
-                        request.getDueMicros() / 1_000 / 1_000.0,
+                        request.getDueMicros() / 1e6,
                         request.getKind(),
                         request.getCustomer(),
                         request.getTries(),
@@ -117,7 +117,7 @@ final class Results {
         return new Summary.Setup(
                 sale.getWorkloadName(),
                 sale.getRate(),
-                sale.getDurationMicros() / 1_000 / 1_000.0,
+                sale.getDurationMicros() / 1e6,
                 sale.getSeed(),
                 alone && sale.getParts() > 1 ? sale.getPart() : null,
                 sale.getParts(),

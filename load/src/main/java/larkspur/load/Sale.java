@@ -109,7 +109,8 @@ record Sale(
                 .toList();
         Meter overheads = new Meter(start);
         Overhead overhead = new Overhead(control, target, overheads, schedule.orders(), workload.duration());
-        List<Meter> meters = Stream.concat(Stream.of(overheads), callers.stream().map(caller -> caller.meter))
+        List<Meter> meters = Stream.concat(
+                        Stream.of(overheads), callers.stream().map(caller -> caller.meter))
                 .toList();
         AtomicBoolean settling = new AtomicBoolean();
         try (Measures measures = new Measures(history.folder(), beginning(start, overhead), meters)) {

@@ -107,7 +107,9 @@ final class Settlement implements Closeable {
                     .setCustomer(order.getCustomer())
                     .setDueMicros(clock.micros())
                     .setRead(Read.newBuilder().setOrderId(order.getId()).setSettling(true));
-            caller.lane.loop().execute(() -> caller.call(request, false, answer -> onAnswer(caller, order.toBuilder(), answer)));
+            caller.lane
+                    .loop()
+                    .execute(() -> caller.call(request, false, answer -> onAnswer(caller, order.toBuilder(), answer)));
         }
 
         void awaitAnswers() {
@@ -121,7 +123,8 @@ final class Settlement implements Closeable {
             }
             if (answer.getOrdersCount() > 0 && fates.see(order, answer.getOrders(0), caller.meter)) {
                 room.release();
-            } else if (answer.getDueMicros() >= deadlineMicros || (!awaitsStuck && order.getStatus().equals("stuck"))) {
+            } else if (answer.getDueMicros() >= deadlineMicros
+                    || (!awaitsStuck && order.getStatus().equals("stuck"))) {
                 caller.meter.count(order.getDueMicros(), Tally.STATUS + order.getStatus());
                 room.release();
             } else {

@@ -46,7 +46,9 @@ final class Shopper {
                 .ifPresent(delay -> shopper.at(
                         dueMicros + delay.toNanos() / 1_000,
                         again -> shopper.call(
-                                again.setPlace(visit.place().toBuilder().setDuplicate(true)), true, shopper::onPlaced)));
+                                again.setPlace(visit.place().toBuilder().setDuplicate(true)),
+                                true,
+                                shopper::onPlaced)));
     }
 
     /** An order is counted once: as accepted at its first 202, or else by the most telling answer to its sends. */
@@ -68,9 +70,12 @@ final class Shopper {
             long walk = number * LOOKS_BOUND + i + 1;
             at(answer.getAnsweredMicros() + look.after().toNanos() / 1_000, request -> {
                 switch (look.kind()) {
-                    case ORDER -> call(request.setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
-                    case LIST -> walk(request, ListPage.newBuilder().setLimit(PAGE).setWalk(walk), 1, look);
-                    case WALK -> walk(request, ListPage.newBuilder().setLimit(WALK_PAGE).setWalk(walk), WALK_PAGES, look);
+                    case ORDER ->
+                        call(request.setRead(Read.newBuilder().setOrderId(id)), look.throughOtherNode(), _ -> {});
+                    case LIST ->
+                        walk(request, ListPage.newBuilder().setLimit(PAGE).setWalk(walk), 1, look);
+                    case WALK ->
+                        walk(request, ListPage.newBuilder().setLimit(WALK_PAGE).setWalk(walk), WALK_PAGES, look);
                 }
             });
         }

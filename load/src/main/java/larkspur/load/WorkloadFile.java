@@ -1,6 +1,5 @@
 package larkspur.load;
 
-import tools.jackson.databind.node.ArrayNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,6 +19,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads a workload, built in or from a file, and checks all of it before anything is sent. */
@@ -65,7 +65,9 @@ final class WorkloadFile {
                 List<Field> own = new Field("", json).get("timeline").list();
                 ArrayNode timeline = json.putArray("timeline");
                 own.forEach(step -> timeline.add(step.json()));
-                steps.forEach(step -> timeline.addObject().put("at", step.at().toMillis() + "ms").put("rate", step.rate()));
+                steps.forEach(step -> timeline.addObject()
+                        .put("at", step.at().toMillis() + "ms")
+                        .put("rate", step.rate()));
             }
             String name = String.valueOf(Path.of(nameOrFile).getFileName()).replaceFirst("\\.json$", "");
             return check(name, new Field("", json));

@@ -1,12 +1,12 @@
 package larkspur.load;
 
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,7 +104,11 @@ final class FakeShop implements AutoCloseable {
                                                 .toList(),
                                 "shards",
                                         IntStream.range(0, NODES)
-                                                .mapToObj(shard -> Map.of("first_bucket", new Part(shard + 1, NODES).firstBucket(), "nodes", List.of(shard, (shard + 1) % NODES)))
+                                                .mapToObj(shard -> Map.of(
+                                                        "first_bucket",
+                                                        new Part(shard + 1, NODES).firstBucket(),
+                                                        "nodes",
+                                                        List.of(shard, (shard + 1) % NODES)))
                                                 .toList()));
             case "replays" -> {
                 if (request.method().equals("GET")) {
@@ -122,7 +126,7 @@ final class FakeShop implements AutoCloseable {
 
     private HttpResponse place(String customer, HttpRequest request) {
         String key = request.headers().get("idempotency-key");
-        if (key == null) {
+        if (request.body().length == 0) {
             return problem(400, "invalid_request");
         }
         if (ordersByKey.containsKey(key)) {
@@ -132,7 +136,8 @@ final class FakeShop implements AutoCloseable {
         order.put("id", "o" + ordersByKey.size())
                 .put("customer", customer)
                 .put("version", 1)
-                .put("status", "pending").put("accepted_at", Instant.now().plus(skew).toString())
+                .put("status", "pending")
+                .put("accepted_at", Instant.now().plus(skew).toString())
                 .putNull("reason");
         ordersByKey.put(key, order);
         ordersById.put(order.get("id").asString(), order);

@@ -1,15 +1,9 @@
 package larkspur.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.withinPercentage;
-import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import larkspur.transport.HttpResponse;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,17 +11,23 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.load.history.History;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
+import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,7 +116,9 @@ class LoadTest {
         shop.statusOnceRead = "pending";
 
         Summary summary = new Load(
-                        shop.target(dir), new Load.Options("plain", 200.0, List.of(), Duration.ofMillis(500), 1L, Duration.ZERO, Part.WHOLE, null))
+                        shop.target(dir),
+                        new Load.Options(
+                                "plain", 200.0, List.of(), Duration.ofMillis(500), 1L, Duration.ZERO, Part.WHOLE, null))
                 .run(_ -> {});
 
         assertThat(summary.settled()).isZero();
@@ -139,7 +141,8 @@ class LoadTest {
         assertThat(summary.retried()).isEqualTo(100);
         assertThat(summary.failedAfterOneRetry()).isZero();
         assertThat(summary.slowest().getFirst().tries()).isEqualTo(2);
-        assertThat(summary.slowest().getFirst().ms()).isCloseTo(summary.latency().get("accept").maxMs(), withinPercentage(2));
+        assertThat(summary.slowest().getFirst().ms())
+                .isCloseTo(summary.latency().get("accept").maxMs(), withinPercentage(2));
         assertThat(exchanges().stream()
                         .filter(Exchange::hasPlace)
                         .collect(groupingBy(Exchange::getPlace))
@@ -183,8 +186,18 @@ class LoadTest {
         List<Summary> parts = List.of();
         for (int lead = 3; parts.isEmpty(); lead *= 2) {
             Instant start = Instant.now().plusSeconds(lead);
-            parts = runTogether(IntStream.rangeClosed(1, 3).mapToObj(number -> new Load.Options(
-                    workload, 100.0, steps, Duration.ofSeconds(2), 7L, Duration.ofMinutes(1), new Part(number, 3), start)), lead);
+            parts = runTogether(
+                    IntStream.rangeClosed(1, 3)
+                            .mapToObj(number -> new Load.Options(
+                                    workload,
+                                    100.0,
+                                    steps,
+                                    Duration.ofSeconds(2),
+                                    7L,
+                                    Duration.ofMinutes(1),
+                                    new Part(number, 3),
+                                    start)),
+                    lead);
         }
 
         Visits whole = new Visits(WorkloadFile.read(workload, 100.0, Duration.ofSeconds(2), steps), 7);
@@ -193,32 +206,45 @@ class LoadTest {
             History history = History.open(Path.of(part.run().history()));
             assertThat(exchanges(history)).isNotEmpty().allSatisfy(exchange -> {
                 assertThat(history.part().has(exchange.getCustomer())).isTrue();
-                assertThat(exchange.getNode()).isEqualTo(shop.urls.get(history.part().number() - 1).toString());
+                assertThat(exchange.getNode())
+                        .isEqualTo(shop.urls.get(history.part().number() - 1).toString());
             });
             assertThat(history.events().stream().anyMatch(event -> event.getKind() == Event.Kind.FAULTS))
                     .isEqualTo(history.part().number() == 1);
-            exchanges(history).stream().filter(Exchange::hasPlace).forEach(place -> keys.add(place.getPlace().getKey()));
+            exchanges(history).stream()
+                    .filter(Exchange::hasPlace)
+                    .forEach(place -> keys.add(place.getPlace().getKey()));
         }
-        assertThat(keys).containsExactlyInAnyOrderElementsOf(
-                LongStream.range(0, 400).mapToObj(number -> whole.draw(number).place().getKey()).toList());
+        assertThat(keys)
+                .containsExactlyInAnyOrderElementsOf(LongStream.range(0, 400)
+                        .mapToObj(number -> whole.draw(number).place().getKey())
+                        .toList());
 
         assertThat(merge(dir.toString())).isZero();
         JsonNode merged = JsonMapper.shared().readTree(out.toString());
-        assertThat(List.of(merged.get("settled").asInt(), merged.at("/latency/accept/count").asInt())).containsOnly(400);
+        assertThat(List.of(
+                        merged.get("settled").asInt(),
+                        merged.at("/latency/accept/count").asInt()))
+                .containsOnly(400);
         assertThat(merged.at("/latency/accept/max_ms").asDouble())
-                .isEqualTo(parts.stream().mapToDouble(part -> part.latency().get("accept").maxMs()).max().orElseThrow());
+                .isEqualTo(parts.stream()
+                        .mapToDouble(part -> part.latency().get("accept").maxMs())
+                        .max()
+                        .orElseThrow());
         assertThat(Files.readAllLines(dir.resolve("all.csv")).subList(1, 3))
                 .extracting(row -> row.split(",", -1)[2])
                 .containsExactly("100", "300");
 
-        assertThat(merge(parts.get(0).run().history(), parts.get(2).run().history())).isOne();
+        assertThat(merge(parts.get(0).run().history(), parts.get(2).run().history()))
+                .isOne();
         assertThat(err.toString()).contains("these are missing: [2]");
     }
 
     @Test
     void aPartNeedsAStartThatIsStillToCome() throws IOException {
         assertThat(command("--part=1/2")).isOne();
-        assertThat(command("--part=1/2", "--start-at=2020-01-01 00:00:00+01:00")).isOne();
+        assertThat(command("--part=1/2", "--start-at=2020-01-01 00:00:00+01:00"))
+                .isOne();
         assertThat(command("--part=0/2")).isEqualTo(2);
 
         assertThat(err.toString()).containsSubsequence("the same --start-at", "too late", "Parts count from 1");
@@ -282,7 +308,9 @@ class LoadTest {
         String workload =
                 file("{\"timeline\": [{\"at\": 0, \"provider\": \"payment\", \"faults\": [{\"fault\": \"hang\"}]}]}");
         Load load = new Load(
-                shop.target(dir), new Load.Options(workload, 100.0, List.of(), Duration.ofHours(1), null, Duration.ofHours(1), Part.WHOLE, null));
+                shop.target(dir),
+                new Load.Options(
+                        workload, 100.0, List.of(), Duration.ofHours(1), null, Duration.ofHours(1), Part.WHOLE, null));
 
         Summary summary = load.run(_ -> {
             if (shop.controls.getLast().contains("hang")) {
@@ -373,13 +401,23 @@ class LoadTest {
                                         target.nodes().stream()
                                                 .map(url -> Map.of("url", url, "pid", 1))
                                                 .toList())));
-        return execute(Stream.concat(Stream.of("--dir", dir.toString(), "--workload=plain", "--rate=100", "--duration=100ms"), Stream.of(flags)));
+        return execute(Stream.concat(
+                Stream.of("--dir", dir.toString(), "--workload=plain", "--rate=100", "--duration=100ms"),
+                Stream.of(flags)));
     }
 
     private Summary run(String workload, double rate) {
         return new Load(
                         shop.target(dir),
-                        new Load.Options(workload, rate, List.of(), Duration.ofMillis(500), 1L, Duration.ofMinutes(1), Part.WHOLE, null))
+                        new Load.Options(
+                                workload,
+                                rate,
+                                List.of(),
+                                Duration.ofMillis(500),
+                                1L,
+                                Duration.ofMinutes(1),
+                                Part.WHOLE,
+                                null))
                 .run(_ -> {});
     }
 

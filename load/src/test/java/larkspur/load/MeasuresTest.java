@@ -1,10 +1,13 @@
 package larkspur.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
+import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
+import larkspur.load.history.Micros;
 import org.junit.jupiter.api.Test;
 
 class MeasuresTest {
@@ -41,6 +44,15 @@ class MeasuresTest {
         assertThat(latency.p99Ms()).isBetween(10.0, 10.1);
         assertThat(latency.worstMinuteP99Ms()).isBetween(500.0, 505.0);
         assertThat(latency.worstMinuteFromS()).isEqualTo(181);
+    }
+
+    @Test
+    void readsTimesAsTheJdkDoes() {
+        for (String time :
+                List.of("2028-02-29T23:59:58.007Z", "2027-01-05T09:30:00.000250Z", "2027-01-05T10:30:00+01:00")) {
+            assertThat(Micros.parse(time)).isEqualTo(Micros.of(Instant.parse(time)));
+        }
+        assertThatThrownBy(() -> Micros.parse("2027-02-29T00:00:00.000Z")).isInstanceOf(DateTimeException.class);
     }
 
     private static String call(String operation, long fromMillis, long untilMillis) {

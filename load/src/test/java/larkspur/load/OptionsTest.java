@@ -55,7 +55,7 @@ class OptionsTest {
                 .containsExactly(URI.create("http://localhost:2"), URI.create("http://localhost:80"));
         assertThat(options.storefrontKey() + options.operatorKey()).isEqualTo("ac");
         assertThat(options.historyDir()).isEqualTo(dir.resolve("histories"));
-        assertThatThrownBy(options::paymentUrl).hasMessageStartingWith("Missing --payment-url");
+        assertThatThrownBy(options::paymentUrls).hasMessageStartingWith("Missing --payment-url");
     }
 
     @Test

@@ -29,6 +29,10 @@ public final class Blocks implements Closeable {
     private static final int FULL_BYTES = 4 << 20;
     private static final int LONGEST_FRAME_BYTES = 64 << 20;
 
+    interface RecordReader {
+        void readOne(CodedInputStream records) throws IOException;
+    }
+
     private final OutputStream file;
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1).setChecksum(true);
     private final ByteArrayOutputStream pending = new ByteArrayOutputStream();
@@ -73,7 +77,12 @@ public final class Blocks implements Closeable {
         }
     }
 
-    public static <T extends MessageLite> void read(Path path, Parser<T> parser, Consumer<? super T> each) throws IOException {
+    public static <T extends MessageLite> void read(Path path, Parser<T> parser, Consumer<? super T> each)
+            throws IOException {
+        forEach(path, records -> each.accept(records.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry())));
+    }
+
+    static void forEach(Path path, RecordReader each) throws IOException {
         try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
             ByteBuffer head = ByteBuffer.wrap(in.readNBytes(8));
             if (head.remaining() < 8) {
@@ -98,7 +107,7 @@ public final class Blocks implements Closeable {
                 }
                 CodedInputStream records = CodedInputStream.newInstance(Zstd.decompress(frame));
                 while (!records.isAtEnd()) {
-                    each.accept(records.readMessage(parser, ExtensionRegistryLite.getEmptyRegistry()));
+                    each.readOne(records);
                 }
             }
         } catch (ZstdException e) {

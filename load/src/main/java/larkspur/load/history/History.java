@@ -76,6 +76,11 @@ public record History(Path folder, Run run, List<Event> events) {
         Blocks.read(partitionFile(folder, partition), Exchange.parser(), each);
     }
 
+    /** Likewise, but leaves each as its bytes, for a caller that only sorts them. */
+    public void readEncoded(int partition, Consumer<byte[]> each) throws IOException {
+        Blocks.forEach(partitionFile(folder, partition), records -> each.accept(records.readByteArray()));
+    }
+
     static Path partitionFile(Path folder, int partition) {
         return folder.resolve("exchanges-%02d.bin".formatted(partition));
     }

@@ -1,7 +1,6 @@
 package larkspur.load.history;
 
-import java.time.Instant;
-import java.time.format.DateTimeParseException;
+import java.time.DateTimeException;
 import java.util.Set;
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
@@ -169,8 +168,8 @@ public final class OrderJson {
 
     private static long micros(JsonParser in, String time) {
         try {
-            return Micros.of(Instant.parse(time));
-        } catch (DateTimeParseException e) {
+            return Micros.parse(time);
+        } catch (DateTimeException e) {
             throw new StreamReadException(in, "Not an RFC 3339 time: " + time, e);
         }
     }
