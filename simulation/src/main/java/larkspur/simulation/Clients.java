@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.client.ApiRequests;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Read;
