@@ -7,6 +7,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.zip.CRC32;
 import larkspur.platform.Buckets;
 import larkspur.rules.Bytes;
 
@@ -18,27 +19,43 @@ public record OrderRef(ByteString key) {
     private static final String ID_PREFIX = "ord_";
     private static final int STAMP_DIGITS = 2 * Long.BYTES;
     private static final int ID_LENGTH = ID_PREFIX.length() + STAMP_DIGITS + 2 * Short.BYTES;
+    private static final int HASH_BYTES = 4;
     private static final HexFormat HEX = HexFormat.of();
 
     public static OrderRef of(String customer, long stamp) {
-        return new OrderRef(prefixOf(customer).concat(Bytes.of(~stamp)));
+        return new OrderRef(UnsafeByteOperations.unsafeWrap(
+                startKey(customer, Long.BYTES).putLong(~stamp).array()));
     }
 
     /** Empty if this can't be the id of an order of this customer. */
     public static Optional<OrderRef> parse(String customer, String id) {
-        if (id.length() != ID_LENGTH || !id.chars().skip(ID_PREFIX.length()).allMatch(HexFormat::isHexDigit)) {
+        if (id.length() != ID_LENGTH) {
             return Optional.empty();
+        }
+        for (int index = ID_PREFIX.length(); index < ID_LENGTH; index++) {
+            if (!HexFormat.isHexDigit(id.charAt(index))) {
+                return Optional.empty();
+            }
         }
         long stamp = HexFormat.fromHexDigitsToLong(id, ID_PREFIX.length(), ID_PREFIX.length() + STAMP_DIGITS);
         return Optional.of(of(customer, stamp)).filter(order -> order.id().equals(id));
     }
 
-    /** What the keys of all the customer's orders start with. It begins with the bucket, in two bytes. */
+    /** What the keys of all the customer's orders start with. It begins with the bucket, in two bytes, and the rest of the hash
+     * that the bucket comes from, so that storage can tell from four bytes where a customer has no orders. */
     public static ByteString prefixOf(String customer) {
-        return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(Short.BYTES + customer.length() + 1)
+        return UnsafeByteOperations.unsafeWrap(startKey(customer, 0).array());
+    }
+
+    private static ByteBuffer startKey(String customer, int moreBytes) {
+        byte[] name = customer.getBytes(US_ASCII);
+        CRC32 hash = new CRC32();
+        hash.update(name);
+        return ByteBuffer.allocate(HASH_BYTES + name.length + 1 + moreBytes)
                 .putShort((short) Buckets.of(customer))
-                .put(customer.getBytes(US_ASCII))
-                .array());
+                .putShort((short) (hash.getValue() / Buckets.COUNT))
+                .put(name)
+                .put((byte) 0);
     }
 
     public String id() {
@@ -50,7 +67,7 @@ public record OrderRef(ByteString key) {
     }
 
     public String customer() {
-        return key.substring(Short.BYTES, key.size() - Long.BYTES - 1).toStringUtf8();
+        return key.substring(HASH_BYTES, key.size() - Long.BYTES - 1).toStringUtf8();
     }
 
     public long stamp() {

@@ -14,7 +14,7 @@ class OrderRefTest {
     @Test
     void keysAndIdsKeepTheirStoredForm() {
         assertThat(HexFormat.of().formatHex(ORDER.key().toByteArray()))
-                .isEqualTo("3926" + "313233343536373839" + "00" + "fefdfcfbfaf9f8f7");
+                .isEqualTo("3926cbf4" + "313233343536373839" + "00" + "fefdfcfbfaf9f8f7");
         assertThat(ORDER.id()).isEqualTo("ord_01020304050607083926");
         assertThat(ORDER.customer()).isEqualTo("123456789");
         assertThat(OrderRef.parse("123456789", ORDER.id())).contains(ORDER);

@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import larkspur.payment.Payment;
 import larkspur.rules.Bytes;
 import larkspur.rules.Caller;
 import larkspur.rules.Service;
+import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Call;
@@ -164,39 +166,45 @@ final class RulesBench {
         }
 
         @Override
-        public ByteString get(ByteString key) {
-            return rows.get(key);
+        public <M extends MessageLite> M get(Table<M> table, ByteString key) {
+            ByteString value = rows.get(locate(table, key));
+            return value == null ? null : table.decode(value);
         }
 
         @Override
-        public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
-            for (var row : rows.subMap(from, to).entrySet()) {
-                if (!visitor.test(row.getKey(), row.getValue())) {
+        public <M extends MessageLite> void scan(
+                Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
+            for (var row : rows.subMap(locate(table, from), locate(table, to)).entrySet()) {
+                if (!visitor.test(row.getKey().substring(1), table.decode(row.getValue()))) {
                     return;
                 }
             }
         }
 
         @Override
-        public void insert(ByteString key, ByteString value) {
-            if (rows.put(key, value) != null) {
+        public <M extends MessageLite> void insert(Table<M> table, ByteString key, M row) {
+            if (rows.put(locate(table, key), row.toByteString()) != null) {
                 throw new AssertionError("inserted a row that exists: " + key);
             }
         }
 
         @Override
-        public void put(ByteString key, ByteString value) {
-            rows.put(key, value);
+        public <M extends MessageLite> void put(Table<M> table, ByteString key, M row) {
+            rows.put(locate(table, key), row.toByteString());
         }
 
         @Override
-        public void delete(ByteString key) {
-            rows.remove(key);
+        public void delete(Table<?> table, ByteString key) {
+            rows.remove(locate(table, key));
         }
 
         @Override
-        public void deleteRange(ByteString from, ByteString to) {
-            rows.subMap(from, to).clear();
+        public void deleteRange(Table<?> table, ByteString from, ByteString to) {
+            rows.subMap(locate(table, from), locate(table, to)).clear();
+        }
+
+        private static ByteString locate(Table<?> table, ByteString key) {
+            return Bytes.ofByte(table.name()).concat(key);
         }
 
         @Override
@@ -249,7 +257,7 @@ final class RulesBench {
         }
 
         @Override
-        public void awaitChange(ByteString key) {}
+        public void awaitChange(Table<?> table, ByteString key) {}
 
         @Override
         public long wallMillis() {

@@ -77,11 +77,14 @@ class StoredFormatsTest {
             backing-off confirmed no_reason held charged 0/4 [reserve, book, capture]
             booking confirmed no_reason held charged 0/4 [lookup, capture]
             poisoned-failing confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
-            just-accepted confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
+            just-accepted confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
             """;
 
     private final Map<String, Map<String, Optional<HttpClient.Result>>> troubles = new HashMap<>();
     private final Map<String, List<String>> calls = new HashMap<>();
+    /** For the next order that a provider hears of, which may be before its client does. */
+    private Map<String, Optional<HttpClient.Result>> nextTrouble = Map.of();
+
     private LoneNode node;
 
     @ParameterizedTest
@@ -101,7 +104,7 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("BCFHINOPTabcdefhjknost");
+                .isEqualTo("CFHPTabdefhijknopst");
         calls.clear();
         troubles.clear();
         settle(rows);
@@ -141,7 +144,9 @@ class StoredFormatsTest {
         start("booking", Map.of("book", Optional.empty()));
         start("poisoned-failing", Map.of());
         startJob("waiting-for-room", "stock");
+        nextTrouble = Map.of("authorize", Optional.empty());
         place("just-accepted");
+        nextTrouble = Map.of();
         return node.rows();
     }
 
@@ -205,8 +210,8 @@ class StoredFormatsTest {
     }
 
     private Order start(String key, Map<String, Optional<HttpClient.Result>> trouble) {
+        nextTrouble = trouble;
         Order order = place(key).getOrder();
-        troubles.put(order.getId(), trouble);
         node.run(MOMENT);
         return order;
     }
@@ -237,7 +242,7 @@ class StoredFormatsTest {
         String order = body.get("order").asString();
         calls.computeIfAbsent(order, _ -> new ArrayList<>()).add(operation + check(order, operation, body));
         Optional<HttpClient.Result> trouble =
-                troubles.getOrDefault(order, Map.of()).get(operation);
+                troubles.computeIfAbsent(order, _ -> nextTrouble).get(operation);
         if (trouble != null) {
             return trouble.orElse(null);
         }

@@ -21,6 +21,7 @@ final class CallBodies {
 
     static byte[] of(Call call) {
         ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
+        Basket basket = Bytes.decode(Basket.parser(), request.getBasket());
         return body(call, json -> {
             if (!request.hasBasket()) {
                 json.writeStringProperty("of", request.getOf());
@@ -30,11 +31,11 @@ final class CallBodies {
                 json.writeStringProperty("currency", request.getCurrency());
             }
             switch (call.getOperation()) {
-                case "authorize" -> card(json, request);
-                case "reserve" -> lines(json, request.getBasket());
+                case "authorize" -> card(json, request, basket);
+                case "reserve" -> lines(json, basket);
                 case "book" -> {
-                    lines(json, request.getBasket());
-                    address(json, request.getBasket().getShipTo());
+                    lines(json, basket);
+                    address(json, basket.getShipTo());
                 }
                 default -> {}
             }
@@ -57,10 +58,10 @@ final class CallBodies {
         return bytes.toByteArray();
     }
 
-    private static void card(JsonGenerator json, ProviderRequest request) {
+    private static void card(JsonGenerator json, ProviderRequest request, Basket basket) {
         json.writeStringProperty("payment_token", request.getPaymentToken());
         json.writeArrayPropertyStart("skus");
-        request.getBasket().getLinesList().forEach(line -> json.writeString(line.getSku()));
+        basket.getLinesList().forEach(line -> json.writeString(line.getSku()));
         json.writeEndArray();
     }
 

@@ -38,7 +38,7 @@ class HttpProviderTest {
     private static final Call AUTHORIZE = call(
             "authorize",
             ProviderRequest.newBuilder()
-                    .setBasket(BASKET)
+                    .setBasket(BASKET.toByteString())
                     .setAmount(10)
                     .setCurrency("USD")
                     .setPaymentToken("tok_1"));
@@ -50,7 +50,7 @@ class HttpProviderTest {
     void eachProviderIsToldOnlyWhatItNeeds() {
         Provider provider = answering(new HttpClient.NotSent("down"));
         provider.send(AUTHORIZE, answers::add);
-        provider.send(call("book", ProviderRequest.newBuilder().setBasket(BASKET)), answers::add);
+        provider.send(call("book", ProviderRequest.newBuilder().setBasket(BASKET.toByteString())), answers::add);
         provider.send(call("capture", ProviderRequest.newBuilder().setOf("k0").setCurrency("USD")), answers::add);
         provider.close(AUTHORIZE, answers::add);
 

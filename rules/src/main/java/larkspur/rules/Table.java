@@ -6,31 +6,44 @@ import com.google.protobuf.Parser;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** Rows of one type in a store. Keys here leave out the table's name. */
+/** Rows of one type in a service's store. */
 public final class Table<M extends MessageLite> {
-    private final ByteString name;
-    private final ByteString end;
+    /** No key starts with this many 0xFF. */
+    private static final ByteString END = Bytes.of(-1, -1);
+
+    private final char name;
+    private final boolean single;
     private final M empty;
     private final Parser<M> parser;
 
     /** The name is stored in every key. Services use small letters, and the runtime uses capitals. */
-    @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
     public Table(char name, M empty) {
-        this.name = Bytes.ofByte(name);
-        // Stores scan within one table, and no key starts with this many 0xFF.
-        this.end = this.name.concat(Bytes.of(-1, -1));
+        this(name, false, empty);
+    }
+
+    @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
+    Table(char name, boolean single, M empty) {
+        this.name = name;
+        this.single = single;
         this.empty = empty;
         this.parser = (Parser<M>) empty.getParserForType();
     }
 
-    /** The row's key in the store. */
-    public ByteString locate(ByteString key) {
-        return name.concat(key);
+    public char name() {
+        return name;
+    }
+
+    /** Whether it is a {@link Cell}'s. */
+    public boolean isSingle() {
+        return single;
+    }
+
+    public M decode(ByteString value) {
+        return Bytes.decode(parser, value);
     }
 
     public @Nullable M get(Rows rows, ByteString key) {
-        ByteString value = rows.get(locate(key));
-        return value == null ? null : Bytes.decode(parser, value);
+        return rows.get(this, key);
     }
 
     public M getOrEmpty(Rows rows, ByteString key) {
@@ -40,37 +53,31 @@ public final class Table<M extends MessageLite> {
 
     /** See {@link Rows#insert}. */
     public void insert(Rows rows, ByteString key, M row) {
-        rows.insert(locate(key), row.toByteString());
+        rows.insert(this, key, row);
     }
 
     public void put(Rows rows, ByteString key, M row) {
-        rows.put(locate(key), row.toByteString());
+        rows.put(this, key, row);
     }
 
     public void delete(Rows rows, ByteString key) {
-        rows.delete(locate(key));
+        rows.delete(this, key);
     }
 
     public void deleteAll(Rows rows, ByteString prefix) {
-        rows.deleteRange(locate(prefix), endOf(prefix));
+        rows.deleteRange(this, prefix, endOf(prefix));
     }
 
     /** Visits the rows whose keys have the prefix and are not below {@code from}, until the visitor returns false. */
     public void scan(Rows rows, ByteString prefix, ByteString from, BiPredicate<ByteString, M> visitor) {
-        scanBetween(rows, locate(Bytes.compare(from, prefix) > 0 ? from : prefix), endOf(prefix), visitor);
-    }
-
-    public void scanBelow(Rows rows, ByteString limit, BiPredicate<ByteString, M> visitor) {
-        scanBetween(rows, name, locate(limit), visitor);
-    }
-
-    private void scanBetween(Rows rows, ByteString start, ByteString stop, BiPredicate<ByteString, M> visitor) {
+        ByteString start = Bytes.compare(from, prefix) > 0 ? from : prefix;
+        ByteString stop = endOf(prefix);
         if (Bytes.compare(start, stop) < 0) {
-            rows.scan(start, stop, (key, value) -> visitor.test(key.substring(1), Bytes.decode(parser, value)));
+            rows.scan(this, start, stop, visitor);
         }
     }
 
-    private ByteString endOf(ByteString prefix) {
-        return prefix.isEmpty() ? end : Bytes.after(locate(prefix));
+    private static ByteString endOf(ByteString prefix) {
+        return prefix.isEmpty() ? END : Bytes.after(prefix);
     }
 }

@@ -29,7 +29,7 @@ public interface Transaction extends Rows {
     void redeliver(Envelope event);
 
     /** Holds back the reply to a request that may wait, and asks again when this row changes. */
-    void awaitChange(ByteString key);
+    void awaitChange(Table<?> table, ByteString key);
 
     /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
     long wallMillis();

@@ -52,16 +52,16 @@ final class CatchUp {
         credit--;
     }
 
-    /** A timer has run, as one does every few milliseconds while calls wait. */
-    void polled(long setAt, long dueAt, long now) {
-        adjust(0, false, setAt);
-        adjust((double) (now - dueAt), credit < MOST_CREDIT / 2, now);
+    /** A timer has run, as one does every few milliseconds while calls wait. The extra rate is the node's, and its stores divide it. */
+    void polled(long setAt, long dueAt, long now, int stores) {
+        adjust(0, false, setAt, stores);
+        adjust((double) (now - dueAt), credit < MOST_CREDIT / 2, now, stores);
     }
 
-    private void adjust(double latenessNanos, boolean needed, long until) {
+    private void adjust(double latenessNanos, boolean needed, long until, int stores) {
         double seconds = (until - polledAt) / 1e9;
         polledAt = until;
-        credit = Math.min(MOST_CREDIT, credit + extraPerSecond * seconds);
+        credit = Math.min(MOST_CREDIT, credit + extraPerSecond * seconds / stores);
 
         double room = RISE * (1 - latenessNanos / TOLERATED_LATENESS_NANOS);
         double slope = Math.clamp(room, STEEPEST_FALL, needed ? RISE : UNNEEDED_FALL);

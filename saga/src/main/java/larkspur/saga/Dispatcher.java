@@ -1,28 +1,25 @@
 package larkspur.saga;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UInt64Value;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Queue;
 import larkspur.platform.Loop;
 import larkspur.rules.Backoff;
-import larkspur.rules.Table;
 import larkspur.rules.v1.Call;
 import larkspur.saga.Participant.Outlet;
 import larkspur.saga.TaskQueue.Place;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Lane;
 import larkspur.saga.v1.Task;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a store's calls are made: it queues them, lets them through the gate, backs them off and gives them up. */
 final class Dispatcher {
-    private static final Table<UInt64Value> NUMBERS = new Table<>('N', UInt64Value.getDefaultInstance());
     private static final Duration GATE_POLL = Duration.ofMillis(5);
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int STARTS_A_TICK = 256;
@@ -39,8 +36,9 @@ final class Dispatcher {
 
     private final Operation forward;
     private final List<Call> arrivals = new ArrayList<>();
-    private final Set<Flight> grounded = new LinkedHashSet<>();
-    private long lastNumber;
+    /** In the order in which their entries commit. */
+    private final Queue<Flight> grounded = new ArrayDeque<>();
+
     private boolean polling;
 
     Dispatcher(Reign reign, Outlet outlet) {
@@ -48,7 +46,6 @@ final class Dispatcher {
         this.outlet = outlet;
         this.outage = new Outage(reign, outlet);
         this.catchUp = new CatchUp(reign.world().loop().nanoTime());
-        this.lastNumber = NUMBERS.getOrEmpty(reign.rows(), ByteString.EMPTY).getValue();
         outlet.caller().followUpOperations().forEach(name -> open(name, Lane.URGENT));
         this.forward = open(outlet.caller().forwardOperation(), Lane.FIRST);
     }
@@ -68,11 +65,8 @@ final class Dispatcher {
             startWaiting(operation, operation.retries());
             startWaiting(operation, operation.first());
         }
-        if (!arrivals.isEmpty()) {
-            arrivals.forEach(this::admit);
-            arrivals.clear();
-            saveNumber();
-        }
+        arrivals.forEach(this::admit);
+        arrivals.clear();
         pollWhileWaiting();
     }
 
@@ -95,16 +89,14 @@ final class Dispatcher {
     void whenCommitted(Flight flight, Runnable request) {
         grounded.add(flight);
         reign.store().whenCommitted(() -> {
-            grounded.remove(flight);
+            grounded.remove();
             request.run();
         });
     }
 
     /** The same call under a key that has never been used, and so is not in doubt. */
     Call rekey(Call call) {
-        Call fresh = keyed(call, ++lastNumber);
-        saveNumber();
-        return fresh;
+        return keyed(call, nextNumber());
     }
 
     void answered(Call call) {
@@ -137,9 +129,8 @@ final class Dispatcher {
             reign.attempt(
                     tx -> outlet.caller().onDelayed(tx, call, Duration.ofMillis(failing), Duration.ofMillis(wait)));
         }
-        operationOf(call).retries().add(new Place(due, ++lastNumber), failed);
+        operationOf(call).retries().add(new Place(due, nextNumber()), failed);
         catchUp.queued();
-        saveNumber();
     }
 
     private Operation open(String name, Lane lane) {
@@ -154,12 +145,12 @@ final class Dispatcher {
     private void admit(Call call) {
         Operation operation = operationOf(call);
         TaskQueue queue = operation.first();
-        Place place = new Place(0, ++lastNumber);
+        Place place = new Place(0, nextNumber());
         Task task = Task.newBuilder()
-                .setCall(call.getKey().isEmpty() ? keyed(call, lastNumber) : call)
+                .setCall(call.getKey().isEmpty() ? keyed(call, place.number()) : call)
                 .setOutageMillis(outage.startMillis())
                 .build();
-        Gate.Permit permit = queue.peek() == null ? operation.circuit().tryAcquire(queue.lane()) : null;
+        Gate.Permit permit = queue.peek() == null ? tryAcquire(operation, queue) : null;
         if (permit == null) {
             queue.add(place, task);
             catchUp.queued();
@@ -170,7 +161,7 @@ final class Dispatcher {
 
     private void startWaiting(Operation operation, TaskQueue queue) {
         for (int started = 0; started < STARTS_A_TICK && catchUp.allows() && isDue(queue); started++) {
-            Gate.Permit permit = operation.circuit().tryAcquire(queue.lane());
+            Gate.Permit permit = tryAcquire(operation, queue);
             if (permit == null) {
                 return;
             }
@@ -208,7 +199,11 @@ final class Dispatcher {
             long setAt = loop.nanoTime();
             loop.schedule(delay, () -> {
                 polling = false;
-                catchUp.polled(setAt, setAt + delay.toNanos(), loop.nanoTime());
+                catchUp.polled(
+                        setAt,
+                        setAt + delay.toNanos(),
+                        loop.nanoTime(),
+                        reign.share().stores());
                 if (reign.isCurrent()) {
                     reign.requestSeal();
                 }
@@ -254,8 +249,16 @@ final class Dispatcher {
         return Objects.requireNonNull(operations.get(call.getOperation()), "the service has no such operation");
     }
 
-    private void saveNumber() {
-        NUMBERS.put(reign.rows(), ByteString.EMPTY, UInt64Value.of(lastNumber));
+    private long nextNumber() {
+        long number = reign.header().read().getLastTask() + 1;
+        reign.header().change().setLastTask(number);
+        return number;
+    }
+
+    private Gate.@Nullable Permit tryAcquire(Operation operation, TaskQueue queue) {
+        return operation.equals(forward) && !reign.share().hasRoomForForwardCall()
+                ? null
+                : operation.circuit().tryAcquire(queue.lane());
     }
 
     /** The number commits before the key is used, so no other call of this store will ever have it. */

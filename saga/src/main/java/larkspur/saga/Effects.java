@@ -1,13 +1,13 @@
 package larkspur.saga;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 import larkspur.rules.Rows;
+import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
@@ -15,70 +15,78 @@ import org.jspecify.annotations.Nullable;
 
 /** What a rule has decided. None of it touches the store until the rule has returned, and then all joins one entry. */
 final class Effects implements Transaction {
-    /** A null value deletes. A fresh row is one that the store does not have. */
-    private record Write(@Nullable ByteString value, boolean fresh) {}
+    /** A null row deletes. A fresh row is one that the store does not have. */
+    private record Write<M extends MessageLite>(
+            Table<M> table, ByteString key, @Nullable M row, boolean fresh) {
+        void apply(Rows rows) {
+            if (row == null) {
+                rows.delete(table, key);
+            } else if (fresh) {
+                rows.insert(table, key, row);
+            } else {
+                rows.put(table, key, row);
+            }
+        }
+    }
 
     private final Reign reign;
-    private final Rows store;
-    private final Map<ByteString, Write> writes = new LinkedHashMap<>(8);
+    /** Searched from end to end, which beats hashing for the few rows that a rule writes. */
+    private final List<Write<?>> writes = new ArrayList<>();
+
     private final List<Runnable> afterWrites = new ArrayList<>();
-    private final List<ByteString> awaited = new ArrayList<>();
-    private final long wallMillis;
+    private final List<Watchers.Row> awaited = new ArrayList<>();
+    private long wallMillis = -1;
 
     Effects(Reign reign) {
         this.reign = reign;
-        this.store = reign.rows();
-        this.wallMillis = reign.world().wallClock().millis();
     }
 
     void apply() {
-        writes.forEach((key, write) -> {
-            if (write.value() == null) {
-                store.delete(key);
-            } else if (write.fresh()) {
-                store.insert(key, write.value());
-            } else {
-                store.put(key, write.value());
-            }
-            reign.watchers().changed(key);
-        });
-        afterWrites.forEach(Runnable::run);
+        for (Write<?> write : writes) {
+            write.apply(reign.rows());
+            reign.watchers().changed(write.table(), write.key());
+        }
+        for (Runnable effect : afterWrites) {
+            effect.run();
+        }
     }
 
     /** The rows whose change the rule would rather wait for. */
-    List<ByteString> awaited() {
+    List<Watchers.Row> awaited() {
         return awaited;
     }
 
     @Override
-    public @Nullable ByteString get(ByteString key) {
-        Write write = writes.isEmpty() ? null : writes.get(key);
-        return write == null ? store.get(key) : write.value();
+    @SuppressWarnings("unchecked") // The write is to this table.
+    public <M extends MessageLite> @Nullable M get(Table<M> table, ByteString key) {
+        int index = indexOf(table, key);
+        return index < 0 ? reign.rows().get(table, key) : (M) writes.get(index).row();
     }
 
     @Override
-    public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
-        store.scan(from, to, visitor);
+    public <M extends MessageLite> void scan(
+            Table<M> table, ByteString from, ByteString to, BiPredicate<ByteString, M> visitor) {
+        reign.rows().scan(table, from, to, visitor);
     }
 
     @Override
-    public void insert(ByteString key, ByteString value) {
-        write(key, value, true);
+    public <M extends MessageLite> void insert(Table<M> table, ByteString key, M row) {
+        write(table, key, row, true);
     }
 
     @Override
-    public void put(ByteString key, ByteString value) {
-        write(key, value, false);
+    public <M extends MessageLite> void put(Table<M> table, ByteString key, M row) {
+        write(table, key, row, false);
     }
 
     @Override
-    public void delete(ByteString key) {
-        write(key, null, false);
+    public void delete(Table<?> table, ByteString key) {
+        write(table, key, null, false);
     }
 
     @Override
-    public void deleteRange(ByteString from, ByteString to) {
-        afterWrites.add(() -> store.deleteRange(from, to));
+    public void deleteRange(Table<?> table, ByteString from, ByteString to) {
+        afterWrites.add(() -> reign.rows().deleteRange(table, from, to));
     }
 
     @Override
@@ -114,12 +122,15 @@ final class Effects implements Transaction {
     }
 
     @Override
-    public void awaitChange(ByteString key) {
-        awaited.add(key);
+    public void awaitChange(Table<?> table, ByteString key) {
+        awaited.add(new Watchers.Row(table.name(), key));
     }
 
     @Override
     public long wallMillis() {
+        if (wallMillis < 0) {
+            wallMillis = reign.world().wallClock().millis();
+        }
         return wallMillis;
     }
 
@@ -134,7 +145,22 @@ final class Effects implements Transaction {
     }
 
     /** Only the transaction's first write to a row knows what the store holds. */
-    private void write(ByteString key, @Nullable ByteString value, boolean fresh) {
-        writes.merge(key, new Write(value, fresh), (first, _) -> new Write(value, first.fresh()));
+    private <M extends MessageLite> void write(Table<M> table, ByteString key, @Nullable M row, boolean fresh) {
+        int index = indexOf(table, key);
+        if (index < 0) {
+            writes.add(new Write<>(table, key, row, fresh));
+        } else {
+            writes.set(index, new Write<>(table, key, row, writes.get(index).fresh()));
+        }
+    }
+
+    private int indexOf(Table<?> table, ByteString key) {
+        for (int index = 0; index < writes.size(); index++) {
+            Write<?> write = writes.get(index);
+            if (write.table().name() == table.name() && write.key().equals(key)) {
+                return index;
+            }
+        }
+        return -1;
     }
 }

@@ -49,6 +49,7 @@ final class Flight {
         this.permit = permit;
         this.startMillis = reign.elapsedMillis();
         this.call = task.getCall();
+        reign.share().addBytesInFlight(call.getRequest().size());
     }
 
     /** Returns the task as the caller must write it in this entry. */
@@ -56,7 +57,7 @@ final class Flight {
         long decidedMillis = reign.elapsedMillis();
         dispatcher.whenCommitted(this, () -> {
             if (reign.elapsedMillis() - decidedMillis > TOO_OLD.toMillis()) {
-                permit.finish(Result.UNUSED);
+                finish(Result.UNUSED);
                 putBack();
             } else if (call.getInDoubt()) {
                 permit.countLookup();
@@ -70,7 +71,12 @@ final class Flight {
 
     /** The term ended before the request left. */
     void cancel() {
-        permit.finish(Result.UNUSED);
+        finish(Result.UNUSED);
+    }
+
+    private void finish(Result result) {
+        permit.finish(result);
+        reign.share().addBytesInFlight(-call.getRequest().size());
     }
 
     private void closed(Answer answer) {
@@ -85,7 +91,7 @@ final class Flight {
     }
 
     private void land(Answer answer) {
-        permit.finish(
+        finish(
                 switch (answer) {
                     case Provider.Decided _, Provider.Invalid _ -> Result.ANSWERED;
                     case Provider.Blocked _ -> Result.UNUSED;

@@ -1,7 +1,6 @@
 package larkspur.saga;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UInt64Value;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +17,17 @@ import larkspur.saga.v1.FailedEvent;
 import larkspur.saga.v1.ParkedEvents;
 import larkspur.saga.v1.Receipt;
 import larkspur.saga.v1.SagaMessage;
+import larkspur.saga.v1.StoreHeader;
+import larkspur.saga.v1.StoreHeaderOrBuilder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands each event to the service exactly once. It remembers one number for each sender, the last batch taken, and writes it
  * in the same entry as the work. An event that fails is set aside in that entry too, so it holds up no other.
  */
 final class Inbox {
-    private static final Table<UInt64Value> MARKS = new Table<>('I', UInt64Value.getDefaultInstance());
+    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
     /** By when each is due. */
     private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
 
@@ -37,6 +40,7 @@ final class Inbox {
     private final Reign reign;
     private final Post post;
     private final Service service;
+    private boolean lossReported;
     private boolean mayHaveFailed = true;
 
     Inbox(Reign reign, Post post, Service service) {
@@ -45,22 +49,55 @@ final class Inbox {
         this.service = service;
     }
 
-    void take(int fromNode, Delivery delivery) {
-        ByteString sender = delivery.getSenderBytes();
-        long mark = MARKS.getOrEmpty(reign.rows(), sender).getValue();
-        if (delivery.getPredecessor() > mark) {
+    /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
+    void receive(int fromNode, Delivery delivery) {
+        if (delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
             // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
             turnDown(post, fromNode, reign.id(), delivery);
+            if (delivery.getPredecessorAcknowledged()) {
+                reign.store().whenConfirmed(() -> reportLoss(delivery.getSender()));
+            }
             return;
         }
         Batch batch = delivery.getBatch();
-        if (batch.getSequence() > mark) {
-            batch.getEventsList().forEach(event -> handle(event, 0));
-            MARKS.put(reign.rows(), sender, UInt64Value.of(batch.getSequence()));
-        }
-        Receipt.Builder receipt = Receipt.newBuilder().setMark(Math.max(mark, batch.getSequence()));
+        long mark = take(delivery.getSenderNumber(), batch.getSequence(), batch.getEventsList());
+        Receipt.Builder receipt = Receipt.newBuilder().setMark(mark).setSubscriber(service.name());
         StoreId origin = new StoreId(delivery.getSender(), reign.id().shard());
-        reign.store().whenCommitted(() -> acknowledge(post, fromNode, origin, receipt.setSubscriber(service.name())));
+        reign.store().whenCommitted(() -> acknowledge(post, fromNode, origin, receipt));
+    }
+
+    /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */
+    long take(int sender, long sequence, List<Envelope> events) {
+        long mark = markOf(sender);
+        if (sequence <= mark) {
+            return mark;
+        }
+        for (Envelope event : events) {
+            handle(event, 0);
+        }
+        StoreHeader.Builder header = reign.header().change();
+        while (header.getInboxMarksCount() <= sender) {
+            header.addInboxMarks(0);
+        }
+        header.setInboxMarks(sender, sequence);
+        return sequence;
+    }
+
+    /** Only a deposed leader can lack a mark that was acknowledged, unless its store has lost what it committed. */
+    private void reportLoss(String sender) {
+        if (!lossReported) {
+            LOG.error(
+                    "{} lacks events from {} that it had acknowledged. Its replicas have all lost data, as by a restore from a"
+                            + " backup. It takes no more from that sender",
+                    reign.id(),
+                    sender);
+        }
+        lossReported = true;
+    }
+
+    private long markOf(int sender) {
+        StoreHeaderOrBuilder header = reign.header().read();
+        return sender < header.getInboxMarksCount() ? header.getInboxMarks(sender) : 0;
     }
 
     static void turnDown(Post post, int fromNode, StoreId subscriber, Delivery delivery) {

@@ -1,119 +1,156 @@
 package larkspur.saga;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import larkspur.rules.Bytes;
 import larkspur.rules.Service;
 import larkspur.rules.Table;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.v1.Batch;
-import larkspur.saga.v1.OutboxBounds;
 import larkspur.saga.v1.Receipt;
 
 /**
- * A store's outgoing events. They are written in numbered batches, in the same entry as the work that made them, offered to
- * the relays once committed, and deleted when every subscriber has committed them.
+ * A store's outgoing events. They are packed into numbered batches in the same entry as the work that made them, and kept until
+ * every subscriber has taken them. So a batch that all take in that same entry leaves only its number and their marks.
  */
 final class Outbox {
     private static final Table<Batch> BATCHES = new Table<>('O', Batch.getDefaultInstance());
-    private static final Table<OutboxBounds> BOUNDS = new Table<>('B', OutboxBounds.getDefaultInstance());
     private static final int BATCH_BYTES = 64 << 10;
     private static final int TRIMS_AT_A_TIME = 1000;
 
     private final Reign reign;
-    private final Map<String, Relay> relays = new LinkedHashMap<>();
-    private final List<Envelope> unsealed = new ArrayList<>();
-    private long trimmed;
+    private final Header header;
+    private final Post post;
+    private final List<Service> subscribers;
+    private final List<Relay> relays = new ArrayList<>();
+    private List<Envelope> unpacked = new ArrayList<>();
     private long committed;
-    private long last;
 
     Outbox(Reign reign, Post post, List<Service> subscribers) {
         this.reign = reign;
-        OutboxBounds bounds = BOUNDS.getOrEmpty(reign.rows(), ByteString.EMPTY);
-        trimmed = bounds.getTrimmed();
-        last = bounds.getLast();
-        committed = last;
+        this.header = reign.header();
+        this.post = post;
+        this.subscribers = subscribers;
+        this.committed = last();
+    }
+
+    /** @param neighbours the services that share this store's log */
+    void connect(List<Reign> neighbours) {
         for (Service subscriber : subscribers) {
-            relays.put(subscriber.name(), new Relay(reign, post, this, subscriber, trimmed));
+            Inbox inbox = neighbours.stream()
+                    .filter(other -> other.id().service().equals(subscriber.name()))
+                    .map(Reign::inbox)
+                    .findAny()
+                    .orElse(null);
+            relays.add(new Relay(reign, post, subscriber, inbox, trimmed()));
         }
     }
 
     void add(Envelope event) {
-        unsealed.add(event);
+        unpacked.add(event);
         reign.requestSeal();
     }
 
-    void seal() {
-        long bounds = trimmed + last;
-        for (int next = 0; next < unsealed.size(); ) {
-            Batch.Builder filling = Batch.newBuilder().setSequence(++last);
-            for (int bytes = 0; bytes < BATCH_BYTES && next < unsealed.size(); next++) {
-                filling.addEvents(unsealed.get(next));
-                bytes += unsealed.get(next).getSerializedSize();
+    /**
+     * Makes batches of the events so far, and returns whether there were any.
+     *
+     * @param offering whether relays may hand them on within this entry
+     */
+    boolean pack(boolean offering) {
+        if (unpacked.isEmpty()) {
+            return false;
+        }
+        List<Envelope> events = unpacked;
+        unpacked = new ArrayList<>();
+        int start = 0;
+        int bytes = 0;
+        for (int end = 1; end <= events.size(); end++) {
+            Envelope event = events.get(end - 1);
+            bytes += event.getPayload().size() + event.getSubject().size();
+            if (bytes >= BATCH_BYTES || end == events.size()) {
+                addBatch(events.subList(start, end), offering);
+                start = end;
+                bytes = 0;
             }
-            Batch batch = filling.build();
-            BATCHES.insert(reign.rows(), Bytes.of(last), batch);
-            reign.store().whenCommitted(() -> release(batch));
         }
-        unsealed.clear();
-        // Trimming rides along with other writes, so that it costs no entry of its own.
-        if (reign.store().uncommittedBytes() > 0) {
-            trim();
-        }
-        if (trimmed + last != bounds) {
-            saveBounds();
-        }
+        return true;
     }
 
     void acknowledge(Receipt receipt) {
-        Relay relay = relays.get(receipt.getSubscriber());
-        if (relay != null) {
-            relay.acknowledge(receipt);
+        for (Relay relay : relays) {
+            if (relay.subscriber().service().equals(receipt.getSubscriber())) {
+                relay.acknowledge(receipt);
+            }
         }
     }
 
     void upkeep() {
-        relays.values().forEach(Relay::upkeep);
-        if (trim()) {
-            saveBounds();
+        relays.forEach(Relay::upkeep);
+        trim();
+    }
+
+    /** Deletes batches that no subscriber needs any more. */
+    void trim() {
+        if (trimmed() == last()) {
+            return;
+        }
+        long floor = Math.min(settled(), trimmed() + TRIMS_AT_A_TIME);
+        for (long sequence = trimmed() + 1; sequence <= floor; sequence++) {
+            BATCHES.delete(reign.rows(), Bytes.of(sequence));
+            header.change().getOutboxBuilder().setTrimmed(sequence);
         }
     }
 
+    long last() {
+        return header.read().getOutboxOrBuilder().getLast();
+    }
+
+    /** The last stored batch that has committed. */
     long committed() {
         return committed;
     }
 
-    Batch read(long sequence) {
-        return Objects.requireNonNull(BATCHES.get(reign.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
+    List<Envelope> read(long sequence) {
+        return Objects.requireNonNull(BATCHES.get(reign.rows(), Bytes.of(sequence)), "the outbox has lost a batch")
+                .getEventsList();
     }
 
-    private void release(Batch batch) {
-        committed = batch.getSequence();
-        for (Relay relay : relays.values()) {
-            relay.offer(batch);
+    private void addBatch(List<Envelope> events, boolean offering) {
+        long sequence = last() + 1;
+        header.change().getOutboxBuilder().setLast(sequence);
+        if (offering) {
+            offer(sequence, events);
         }
-    }
-
-    private boolean trim() {
-        long floor = Math.min(committed, trimmed + TRIMS_AT_A_TIME);
-        for (Relay relay : relays.values()) {
-            floor = Math.min(floor, relay.settled());
+        if (trimmed() == sequence - 1 && settled() == sequence) {
+            header.change().getOutboxBuilder().setTrimmed(sequence);
+            return;
         }
-        boolean any = trimmed < floor;
-        while (trimmed < floor) {
-            BATCHES.delete(reign.rows(), Bytes.of(++trimmed));
-        }
-        return any;
-    }
-
-    private void saveBounds() {
-        BOUNDS.put(
+        BATCHES.insert(
                 reign.rows(),
-                ByteString.EMPTY,
-                OutboxBounds.newBuilder().setTrimmed(trimmed).setLast(last).build());
+                Bytes.of(sequence),
+                Batch.newBuilder().setSequence(sequence).addAllEvents(events).build());
+        reign.store().whenCommitted(() -> {
+            committed = sequence;
+            offer(sequence, events);
+        });
+    }
+
+    private void offer(long sequence, List<Envelope> events) {
+        for (Relay relay : relays) {
+            relay.offer(sequence, events);
+        }
+    }
+
+    private long settled() {
+        long settled = last();
+        for (Relay relay : relays) {
+            settled = Math.min(settled, relay.settled());
+        }
+        return settled;
+    }
+
+    private long trimmed() {
+        return header.read().getOutboxOrBuilder().getTrimmed();
     }
 }

@@ -24,10 +24,11 @@ final class Reign {
 
     private final Surroundings world;
     private final StoreId id;
-    private final Store store;
-    private final Rows rows;
+    private final Term term;
+    private final Share share;
+    private final StoreRows rows;
     private final Service service;
-    private final StoreClock clock;
+    private final Header header;
     private final Outbox outbox;
     private final Inbox inbox;
     private final Watchers watchers;
@@ -35,21 +36,29 @@ final class Reign {
     private final Questions questions = new Questions();
     private final @Nullable Dispatcher dispatcher;
     private boolean current = true;
-    private boolean sealRequested;
 
-    Reign(Surroundings world, Post post, StoreId id, Store store, Participant participant, List<Service> subscribers) {
+    Reign(
+            Surroundings world,
+            Post post,
+            StoreId id,
+            Term term,
+            Share share,
+            Participant participant,
+            List<Service> subscribers) {
         this.world = world;
         this.id = id;
-        this.store = store;
-        this.rows = new StoreRows(store, participant.service().number());
+        this.term = term;
+        this.share = share;
         this.service = participant.service();
-        this.clock = new StoreClock(world.loop(), rows);
+        this.rows = new StoreRows(term.store(), service.number(), term::requestSeal);
+        this.header = new Header(world.loop(), rows, term::requestSeal);
         this.failures = new Failures(world.loop(), id);
         this.watchers = new Watchers(world.ticker());
         this.outbox = new Outbox(this, post, subscribers);
         this.inbox = new Inbox(this, post, service);
         this.dispatcher =
                 participant.outlet().map(outlet -> new Dispatcher(this, outlet)).orElse(null);
+        share.addStores(1);
         world.loop().execute(this::upkeep);
     }
 
@@ -67,29 +76,26 @@ final class Reign {
         return null;
     }
 
-    /** Makes sure that {@link #sealing} runs in the next tick, and that what waits for it joins this entry. */
     void requestSeal() {
-        if (!sealRequested) {
-            sealRequested = true;
-            store.whenCommitted(() -> {});
-        }
+        term.requestSeal();
     }
 
-    void sealing() {
-        // What the two write here joins this entry, so they need not ask for another.
-        sealRequested = true;
+    /** @param writing whether the log is busy anyway, so that housekeeping costs no entry of its own */
+    void seal(boolean writing) {
         if (dispatcher != null) {
             dispatcher.seal();
         }
-        outbox.seal();
-        if (store.uncommittedBytes() > 0) {
-            clock.saveAfter(CLOCK_AGE_WHEN_BUSY);
+        if (writing) {
+            outbox.trim();
+            header.saveClockAfter(CLOCK_AGE_WHEN_BUSY);
         }
-        sealRequested = false;
+        rows.seal();
+        header.seal();
     }
 
     void deposed() {
         current = false;
+        share.addStores(-1);
         if (dispatcher != null) {
             dispatcher.deposed();
         }
@@ -99,15 +105,18 @@ final class Reign {
         if (!current) {
             return;
         }
-        clock.saveAfter(CLOCK_AGE_WHEN_IDLE);
+        header.saveClockAfter(CLOCK_AGE_WHEN_IDLE);
         outbox.upkeep();
         boolean busy = false;
-        if (store.uncommittedBytes() < CONGESTED_BYTES) {
+        if (store().uncommittedBytes() < CONGESTED_BYTES) {
             busy = service.upkeep(this::attemptPiece);
             busy |= inbox.retryFailed();
             busy |= dispatcher != null && dispatcher.upkeep();
         }
-        world.loop().schedule(busy ? BUSY_UPKEEP_PERIOD : Saga.UPKEEP_PERIOD, this::upkeep);
+        // On a common beat, so that an idle node wakes once for all its stores.
+        long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * share.stores() : Saga.UPKEEP_PERIOD.toNanos();
+        long wait = busy ? period : period - Math.floorMod(world.loop().nanoTime(), period);
+        world.loop().schedule(Duration.ofNanos(wait), this::upkeep);
     }
 
     private Optional<Boolean> attemptPiece(Predicate<Transaction> piece) {
@@ -128,7 +137,19 @@ final class Reign {
     }
 
     Store store() {
-        return store;
+        return term.store();
+    }
+
+    Service service() {
+        return service;
+    }
+
+    Share share() {
+        return share;
+    }
+
+    Header header() {
+        return header;
     }
 
     Rows rows() {
@@ -136,7 +157,7 @@ final class Reign {
     }
 
     long elapsedMillis() {
-        return clock.millis();
+        return header.elapsedMillis();
     }
 
     Outbox outbox() {

@@ -1,8 +1,10 @@
 package larkspur.saga;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
 import larkspur.rules.Service;
@@ -12,12 +14,18 @@ import larkspur.saga.v1.Delivery;
 import larkspur.saga.v1.Receipt;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Streams an outbox to one subscriber, in order and within a window of credit. It stores nothing: after any trouble it goes
  * back to the oldest batch that is not acknowledged, and the subscriber's mark drops what is repeated.
+ *
+ * <p>A batch goes to another Raft group only once it has committed. A neighbour, which shares the sender's log, may have it at
+ * once, and needs no receipt: its mark can't commit without the batch, nor the batch's deletion without the mark.
  */
 final class Relay {
+    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
     /** What may be unacknowledged, and so the most that a crash repeats. */
     private static final int CREDIT_BYTES = 512 << 10;
 
@@ -29,6 +37,7 @@ final class Relay {
     private final Reign reign;
     private final Post post;
     private final Outbox outbox;
+    private final @Nullable Inbox neighbour;
     private final StoreId subscriber;
     private final BitSet types = new BitSet();
     private final Deque<Sent> unacknowledged = new ArrayDeque<>();
@@ -41,11 +50,13 @@ final class Relay {
     private @Nullable Leadership target;
     private long progressMillis;
     private boolean turnedDown;
+    private boolean broken;
 
-    Relay(Reign reign, Post post, Outbox outbox, Service subscriber, long trimmed) {
+    Relay(Reign reign, Post post, Service subscriber, @Nullable Inbox neighbour, long trimmed) {
         this.reign = reign;
         this.post = post;
-        this.outbox = outbox;
+        this.outbox = reign.outbox();
+        this.neighbour = neighbour;
         this.subscriber = new StoreId(subscriber.name(), reign.id().shard());
         this.cursor = trimmed;
         subscriber.reactsTo().forEach(types::set);
@@ -56,16 +67,27 @@ final class Relay {
         return unacknowledged.isEmpty() ? cursor : unacknowledged.getFirst().sequence() - 1;
     }
 
-    /** Takes a batch that has just committed, which saves reading it back. */
-    void offer(Batch batch) {
-        if (batch.getSequence() == cursor + 1 && hasCredit()) {
-            send(batch);
+    /** Takes a batch that has just been made or has just committed, which saves reading it back. */
+    void offer(long sequence, List<Envelope> events) {
+        if (sequence == cursor + 1 && mayAdvance()) {
+            send(events);
         }
     }
 
+    StoreId subscriber() {
+        return subscriber;
+    }
+
     void acknowledge(Receipt receipt) {
+        if (broken) {
+            return;
+        }
         if (!receipt.hasMark()) {
             turnedDown = !unacknowledged.isEmpty();
+            return;
+        }
+        if (receipt.getMark() > outbox.last()) {
+            reign.store().whenConfirmed(this::stopForGood);
             return;
         }
         mark = Math.max(mark, receipt.getMark());
@@ -89,32 +111,55 @@ final class Relay {
         catchUp();
     }
 
+    /** Only a deposed leader can hear of a batch that it has not made, unless its store has lost what it committed. */
+    private void stopForGood() {
+        if (!broken) {
+            LOG.error(
+                    "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
+                            + " a backup. It keeps its new events, which would be dropped as repeats",
+                    subscriber,
+                    reign.id());
+        }
+        broken = true;
+    }
+
     private boolean hasGoneAstray() {
         return reign.elapsedMillis() - progressMillis > PATIENCE_MILLIS
                 || !post.leadership(subscriber).equals(target);
     }
 
     private void catchUp() {
-        for (int reads = 0; reads < READS_AT_A_TIME && cursor < outbox.committed() && hasCredit(); reads++) {
+        for (int reads = 0; reads < READS_AT_A_TIME && mayAdvance(); reads++) {
             send(outbox.read(cursor + 1));
         }
     }
 
-    private boolean hasCredit() {
-        return !turnedDown && unacknowledgedBytes < CREDIT_BYTES;
+    private boolean mayAdvance() {
+        return neighbour != null
+                ? cursor < outbox.last()
+                : cursor < outbox.committed() && !turnedDown && !broken && unacknowledgedBytes < CREDIT_BYTES;
     }
 
-    private void send(Batch batch) {
-        cursor = batch.getSequence();
-        Batch.Builder wanted = Batch.newBuilder().setSequence(cursor);
-        for (Envelope event : batch.getEventsList()) {
+    /** Sends the batch after the cursor, less what the subscriber doesn't react to. */
+    private void send(List<Envelope> events) {
+        cursor++;
+        List<Envelope> wanted = new ArrayList<>();
+        for (Envelope event : events) {
             if (types.get(event.getType())) {
-                wanted.addEvents(event);
+                wanted.add(event);
             }
         }
-        if (wanted.getEventsCount() == 0) {
+        if (wanted.isEmpty()) {
             return;
         }
+        if (neighbour != null) {
+            neighbour.take(reign.service().number(), cursor, wanted);
+        } else {
+            post(Batch.newBuilder().setSequence(cursor).addAllEvents(wanted));
+        }
+    }
+
+    private void post(Batch.Builder batch) {
         Leadership leader = target;
         if (leader == null || unacknowledged.isEmpty()) {
             leader = post.leadership(subscriber);
@@ -127,7 +172,9 @@ final class Relay {
                         unacknowledged.isEmpty()
                                 ? mark
                                 : unacknowledged.getLast().sequence())
-                .setBatch(wanted)
+                .setPredecessorAcknowledged(unacknowledged.isEmpty())
+                .setSenderNumber(reign.service().number())
+                .setBatch(batch)
                 .build();
         unacknowledged.addLast(new Sent(cursor, delivery.getSerializedSize()));
         unacknowledgedBytes += delivery.getSerializedSize();

@@ -2,11 +2,13 @@ package larkspur.saga;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Consumer;
 import larkspur.platform.Loop;
 import larkspur.replication.StoreId;
@@ -17,6 +19,7 @@ import larkspur.saga.v1.Question;
 import larkspur.saga.v1.Response;
 import larkspur.saga.v1.Response.Trouble;
 import larkspur.saga.v1.SagaMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes requests to the leader of a service's shard, here or on another node. While the leader changes it holds them, and
@@ -46,12 +49,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final Answerer<Q, R> service;
     private final Desk<Q, R> desk;
     private final Map<Integer, Route> routes = new HashMap<>();
+    /** Those that wait for no change, oldest first. All have the same patience, so the sweep stands in for their timers. */
+    private final Queue<Pending> hurried = new ArrayDeque<>();
     /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
     private final long life;
 
     private long lastId;
 
     private int pendingCount;
+    private boolean sweeping;
 
     Requests(Surroundings world, Post post, Answerer<Q, R> service, Desk<Q, R> desk) {
         this.world = world;
@@ -71,6 +77,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         }
         Route route = routes.computeIfAbsent(shard, Route::new);
         route.add(new Pending(route, request, wait, onReply, onFailure));
+        if (!sweeping) {
+            sweeping = true;
+            loop.schedule(SWEEP_PERIOD, this::sweep);
+        }
     }
 
     void serve(int fromNode, StoreId store, Question question) {
@@ -107,6 +117,19 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         }
     }
 
+    private void sweep() {
+        long now = loop.nanoTime();
+        while (!hurried.isEmpty()
+                && (hurried.element().finished || now - hurried.element().askedNanos >= PATIENCE.toNanos())) {
+            hurried.remove().fail(Failure.UNAVAILABLE);
+        }
+        List.copyOf(routes.values()).forEach(Route::sweep);
+        sweeping = pendingCount > 0 || !hurried.isEmpty();
+        if (sweeping) {
+            loop.schedule(SWEEP_PERIOD, this::sweep);
+        }
+    }
+
     private boolean leads(StoreId store, int term) {
         Leadership leader = post.leadership(store);
         return leader.node() == world.node() && leader.term() == term;
@@ -119,7 +142,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         final List<Pending> turnedAway = new ArrayList<>();
         Leadership leader;
         long heardNanos;
-        boolean sweeping;
+        boolean inUse;
 
         Route(int shard) {
             store = new StoreId(service.name(), shard);
@@ -127,21 +150,23 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         }
 
         void add(Pending request) {
-            if (!sweeping) {
-                sweeping = true;
+            if (!inUse) {
+                inUse = true;
                 leader = post.leadership(store);
                 heardNanos = loop.nanoTime();
                 if (leader.term() == 0) {
                     post.doubt(store);
                 }
-                loop.schedule(SWEEP_PERIOD, this::sweep);
             }
             pendingCount++;
             pending.put(request.id, request);
             request.send();
         }
 
-        private void sweep() {
+        void sweep() {
+            if (!inUse) {
+                return;
+            }
             Leadership now = post.leadership(store);
             List<Pending> again = new ArrayList<>(now.equals(leader) ? turnedAway : pending.values());
             if (!turnedAway.isEmpty() || loop.nanoTime() - heardNanos > SUSPICIOUS_SILENCE.toNanos()) {
@@ -151,21 +176,20 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             leader = now;
             turnedAway.clear();
             again.forEach(Pending::sendAgain);
-            sweeping = !pending.isEmpty();
-            if (sweeping) {
-                loop.schedule(SWEEP_PERIOD, this::sweep);
-            }
+            inUse = !pending.isEmpty();
         }
     }
 
     private final class Pending {
         final long id = ++lastId;
+        final long askedNanos = loop.nanoTime();
+        boolean finished;
         private final Route route;
         private final Q request;
         private final long waitUntilNanos;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
-        private final Loop.Timer deadline;
+        private final Loop.@Nullable Timer deadline;
         private final boolean writes;
         /** A guess at the leader has term 0, which is not enough for a write. */
         private int latestTerm = 1;
@@ -176,10 +200,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             this.route = route;
             this.request = request;
             this.writes = service.isSheddable(request) || !service.isRepeatable(request);
-            this.waitUntilNanos = wait.isZero() ? 0 : loop.nanoTime() + wait.toNanos();
+            this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
             this.onReply = onReply;
             this.onFailure = onFailure;
-            this.deadline = loop.schedule(PATIENCE.plus(wait), () -> fail(Failure.UNAVAILABLE));
+            if (wait.isZero()) {
+                this.deadline = null;
+                hurried.add(this);
+            } else {
+                this.deadline = loop.schedule(PATIENCE.plus(wait), () -> fail(Failure.UNAVAILABLE));
+            }
         }
 
         void send() {
@@ -224,7 +253,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         void sendAgain() {
             if (mayHaveBeenServed && !service.isRepeatable(request)) {
                 fail(Failure.UNAVAILABLE);
-            } else if (route.pending.containsKey(id)) {
+            } else if (!finished) {
                 send();
             }
         }
@@ -249,18 +278,22 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
-        private void fail(Failure failure) {
+        void fail(Failure failure) {
             if (finish()) {
                 onFailure.accept(failure);
             }
         }
 
         private boolean finish() {
-            if (route.pending.remove(id) == null) {
+            if (finished) {
                 return false;
             }
+            finished = true;
+            route.pending.remove(id);
             pendingCount--;
-            deadline.cancel();
+            if (deadline != null) {
+                deadline.cancel();
+            }
             return true;
         }
     }

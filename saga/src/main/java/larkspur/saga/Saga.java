@@ -25,6 +25,7 @@ public final class Saga {
     private final List<Participant> participants;
     private final Post post;
     private final Map<StoreId, Reign> reigns = new HashMap<>();
+    private final Map<String, Share> shares = new HashMap<>();
     private final Map<String, Requests<?, ?>> desks = new HashMap<>();
 
     public Saga(Surroundings world, Stores stores, Placement placement, List<Participant> participants) {
@@ -56,16 +57,20 @@ public final class Saga {
 
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(StoreId group, Store store) {
+        Term term = new Term(store);
         List<Reign> begun = new ArrayList<>();
         for (Participant participant : participants) {
             StoreId id = new StoreId(participant.service().name(), group.shard());
             if (placement.groupOf(id).equals(group)) {
-                Reign reign = new Reign(world, post, id, store, participant, subscribersOf(participant.service()));
+                Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
+                Reign reign =
+                        new Reign(world, post, id, term, share, participant, subscribersOf(participant.service()));
                 reigns.put(id, reign);
                 begun.add(reign);
             }
         }
-        return new Term(begun);
+        term.begin(begun);
+        return term;
     }
 
     /** The node that is believed to lead a store. */
@@ -93,7 +98,7 @@ public final class Saga {
             if (reign == null) {
                 Inbox.turnDown(post, from, id, message.getDelivery());
             } else {
-                reign.inbox().take(from, message.getDelivery());
+                reign.inbox().receive(from, message.getDelivery());
             }
         } else if (message.hasReceipt() && reign != null) {
             reign.outbox().acknowledge(message.getReceipt());

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskQueue {
     private static final Table<Task> TASKS = new Table<>('T', Task.getDefaultInstance());
     private static final int MOST_IN_MEMORY = 2048;
+    private static final int MOST_BYTES_IN_MEMORY = 1 << 20;
     private static final int READS_AT_A_TIME = 256;
 
     /** A task's place in the queue. First attempts are all due at 0. */
@@ -40,6 +41,7 @@ final class TaskQueue {
     private final ByteString prefix;
     private final NavigableMap<Place, Task> head = new TreeMap<>();
     private final Set<Place> taken = new HashSet<>();
+    private int headBytes;
     /** Waiting tasks from here on are only in the store. Null if there are none. */
     private @Nullable Place unread = new Place(0, 0);
 
@@ -91,7 +93,7 @@ final class TaskQueue {
     }
 
     void take(Place place) {
-        head.remove(place);
+        forget(place);
         taken.add(place);
     }
 
@@ -109,29 +111,40 @@ final class TaskQueue {
     void remove(Place place) {
         TASKS.delete(rows, keyOf(place));
         if (!taken.remove(place)) {
-            head.remove(place);
+            forget(place);
         }
     }
 
     private void offer(Place place, Task task) {
         if (unread == null || place.compareTo(unread) < 0) {
-            head.put(place, task);
-            if (head.size() > MOST_IN_MEMORY) {
-                unread = head.pollLastEntry().getKey();
+            remember(place, task);
+            while (head.size() > MOST_IN_MEMORY || (headBytes > MOST_BYTES_IN_MEMORY && head.size() > 1)) {
+                unread = head.lastKey();
+                forget(unread);
             }
         }
+    }
+
+    private void remember(Place place, Task task) {
+        head.put(place, task);
+        headBytes += task.getSerializedSize();
+    }
+
+    private void forget(Place place) {
+        Task task = head.remove(place);
+        headBytes -= task == null ? 0 : task.getSerializedSize();
     }
 
     private void read(Place from) {
         unread = null;
         TASKS.scan(rows, prefix, keyOf(from), (key, task) -> {
             Place place = new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
-            if (head.size() == READS_AT_A_TIME) {
+            if (head.size() == READS_AT_A_TIME || headBytes > MOST_BYTES_IN_MEMORY) {
                 unread = place;
                 return false;
             }
             if (!taken.contains(place)) {
-                head.put(place, task);
+                remember(place, task);
             }
             return true;
         });

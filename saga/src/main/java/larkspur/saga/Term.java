@@ -1,13 +1,58 @@
 package larkspur.saga;
 
+import java.util.ArrayList;
 import java.util.List;
 import larkspur.replication.Store;
 
-/** One term of leadership of a Raft group, and the services that work on the group during it. */
-record Term(List<Reign> reigns) implements Store.Leader {
+/**
+ * One term of leadership of a Raft group, and the services that work on the group during it. They share its log, so one may
+ * take another's events in the very entry that makes them: both commit, or neither does.
+ */
+final class Term implements Store.Leader {
+    /** Events that make events go no deeper in one entry. The rest are stored and relayed later. */
+    private static final int MOST_ROUNDS = 8;
+
+    private final Store store;
+    private final List<Reign> reigns = new ArrayList<>();
+    private boolean sealRequested;
+
+    Term(Store store) {
+        this.store = store;
+    }
+
+    Store store() {
+        return store;
+    }
+
+    void begin(List<Reign> services) {
+        reigns.addAll(services);
+        reigns.forEach(reign -> reign.outbox().connect(reigns));
+    }
+
+    /** Makes sure that {@link #sealing} runs in the next tick, and that what waits for it joins this entry. */
+    void requestSeal() {
+        if (!sealRequested) {
+            sealRequested = true;
+            store.whenCommitted(() -> {});
+        }
+    }
+
     @Override
     public void sealing() {
-        reigns.forEach(Reign::sealing);
+        // What is written here joins this entry, so it need not ask for another.
+        sealRequested = true;
+        boolean any = true;
+        for (int round = 1; any; round++) {
+            any = false;
+            for (Reign reign : reigns) {
+                any |= reign.outbox().pack(round <= MOST_ROUNDS);
+            }
+        }
+        boolean writing = store.uncommittedBytes() > 0;
+        for (Reign reign : reigns) {
+            reign.seal(writing);
+        }
+        sealRequested = false;
     }
 
     @Override

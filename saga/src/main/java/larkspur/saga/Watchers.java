@@ -9,12 +9,15 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import larkspur.platform.Ticker;
+import larkspur.rules.Table;
 
 /** Requests that wait for rows to change. One row may wake thousands, so they are run a bounded number to a tick. */
 final class Watchers {
     private static final int WAKES_A_TICK = 500;
 
-    private final Map<ByteString, Set<Watch>> byRow = new HashMap<>();
+    record Row(char table, ByteString key) {}
+
+    private final Map<Row, Set<Watch>> byRow = new HashMap<>();
     private final Queue<Runnable> woken = new ArrayDeque<>();
     private final Ticker.Job waking;
     private int count;
@@ -24,7 +27,7 @@ final class Watchers {
     }
 
     /** Runs the task once, soon after any of the rows is written or the watch is fired. */
-    Watch watch(List<ByteString> rows, Runnable task) {
+    Watch watch(List<Row> rows, Runnable task) {
         Watch watch = new Watch(rows, task);
         rows.forEach(
                 row -> byRow.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(watch));
@@ -36,8 +39,8 @@ final class Watchers {
         return count;
     }
 
-    void changed(ByteString row) {
-        Set<Watch> watches = count == 0 ? null : byRow.remove(row);
+    void changed(Table<?> table, ByteString key) {
+        Set<Watch> watches = count == 0 ? null : byRow.remove(new Row(table.name(), key));
         if (watches != null) {
             watches.forEach(Watch::fire);
         }
@@ -53,11 +56,11 @@ final class Watchers {
     }
 
     final class Watch {
-        private final List<ByteString> rows;
+        private final List<Row> rows;
         private final Runnable task;
         private boolean fired;
 
-        private Watch(List<ByteString> rows, Runnable task) {
+        private Watch(List<Row> rows, Runnable task) {
             this.rows = rows;
             this.task = task;
         }
@@ -68,7 +71,7 @@ final class Watchers {
             }
             fired = true;
             count--;
-            for (ByteString row : rows) {
+            for (Row row : rows) {
                 byRow.computeIfPresent(row, (_, watches) -> watches.remove(this) && watches.isEmpty() ? null : watches);
             }
             woken.add(task);

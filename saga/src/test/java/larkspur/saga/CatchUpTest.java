@@ -77,7 +77,7 @@ class CatchUpTest {
                 worstLatenessMillis = Math.max(worstLatenessMillis, latenessMillis);
                 long setAt = now;
                 now += POLL_NANOS + (long) (latenessMillis * 1e6);
-                catchUp.polled(setAt, setAt + POLL_NANOS, now);
+                catchUp.polled(setAt, setAt + POLL_NANOS, now, 1);
                 started += work((now - setAt) / 1e9);
             }
             return (double) started / seconds;

@@ -1,6 +1,7 @@
 package larkspur.saga;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
@@ -89,10 +90,11 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
             }
             case "outbox rows" -> {
                 long[] rows = {0};
-                tx.scan(Bytes.ofByte('O'), Bytes.ofByte('O').concat(Bytes.of(-1)), (_, _) -> ++rows[0] > 0);
+                new Table<>('O', Empty.getDefaultInstance())
+                        .scan(tx, ByteString.EMPTY, ByteString.EMPTY, (_, _) -> ++rows[0] > 0);
                 return UInt64Value.of(rows[0]);
             }
-            default -> tx.awaitChange(COUNTS.locate(request.getValueBytes()));
+            default -> tx.awaitChange(COUNTS, request.getValueBytes());
         }
         return UInt64Value.of(count(tx, request.getValue()));
     }

@@ -28,7 +28,10 @@ class SagaTest {
     private static final List<Integer> SOURCE_NODES = List.of(0, 1, 2);
     private static final List<Integer> SINK_NODES = List.of(3, 4, 5);
     private static final int CLIENT = 6;
-    private static final Placement APART = new Placement() {
+    private static final Placement APART = new Groups(false);
+    private static final Placement TOGETHER = new Groups(true);
+
+    private record Groups(boolean shared) implements Placement {
         @Override
         public int shards() {
             return 1;
@@ -36,19 +39,20 @@ class SagaTest {
 
         @Override
         public StoreId groupOf(StoreId store) {
-            return store;
+            return shared ? new StoreId("source", 0) : store;
         }
 
         @Override
-        public List<Integer> nodesOf(StoreId store) {
-            return store.service().equals("source") ? SOURCE_NODES : SINK_NODES;
+        public List<Integer> nodesOf(StoreId group) {
+            return group.service().equals("source") ? SOURCE_NODES : SINK_NODES;
         }
-    };
+    }
 
     private final Counters source = new Counters(true);
     private final Counters sink = new Counters(false);
     private final Map<Counters, Requests<StringValue, UInt64Value>> client = new HashMap<>();
     private final List<Long> acknowledged = new ArrayList<>();
+    private Placement placement = APART;
     private Simulation simulation;
     private SimulatedCluster cluster;
     private boolean overloaded;
@@ -56,11 +60,44 @@ class SagaTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
     void everyEventIsTakenOnceAndInOrderWhateverFails(long seed) {
+        emitThroughFaults(seed);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void soItIsWhenTheServicesShareAGroup(long seed) {
+        placement = TOGETHER;
+        emitThroughFaults(seed);
+    }
+
+    @Test
+    void aNeighbourTakesAnEventInTheEntryThatMadeIt() {
+        placement = TOGETHER;
+        start(1);
+        List<Long> handled = new ArrayList<>();
+        sink.bug = handled::add;
+        emitFor(1);
+        simulation.runFor(Duration.ofSeconds(1));
+        cluster.kill(1);
+        cluster.kill(2);
+        emitFor(2);
+        assertThat(handled).containsExactly(1L, 2L, 3L);
+        assertThat(acknowledged).containsExactly(1L);
+
+        // Its entries may commit after all, or not, but each as a whole.
+        cluster.losePower(0);
+        SOURCE_NODES.forEach(cluster::start);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(ask(sink, "taken")).isEqualTo(ask(source, "emitted"));
+        assertThat(ask(source, "outbox rows")).isZero();
+    }
+
+    private void emitThroughFaults(long seed) {
         start(seed);
         RandomGenerator random = simulation.newRandom();
         simulation.network().set(Conditions.ROUGH);
         for (int round = 0; round < 8; round++) {
-            int victim = random.nextInt(CLIENT);
+            int victim = random.nextInt(placement.equals(APART) ? CLIENT : SOURCE_NODES.size());
             emitFor(100);
             switch (random.nextInt(3)) {
                 case 0 -> cluster.losePower(victim);
@@ -223,11 +260,13 @@ class SagaTest {
                     process.network(),
                     InstantSource.fixed(Instant.EPOCH),
                     simulation.newRandom());
-            Saga saga = new Saga(world, stores, APART, List.of(Participant.of(source), Participant.of(sink)));
+            Saga saga = new Saga(world, stores, placement, List.of(Participant.of(source), Participant.of(sink)));
             for (Counters service : List.of(source, sink)) {
                 StoreId group = new StoreId(service.name(), 0);
-                if (APART.nodesOf(group).contains(process.node())) {
-                    stores.place(group, Assignment.founding(APART.nodesOf(group)), store -> saga.lead(group, store));
+                if (placement.groupOf(group).equals(group)
+                        && placement.nodesOf(group).contains(process.node())) {
+                    stores.place(
+                            group, Assignment.founding(placement.nodesOf(group)), store -> saga.lead(group, store));
                 }
                 var requests = saga.requestsTo(service, () -> overloaded);
                 if (process.node() == CLIENT) {

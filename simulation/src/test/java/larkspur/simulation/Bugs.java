@@ -6,10 +6,8 @@ import com.google.protobuf.MessageLite;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
@@ -17,7 +15,9 @@ import larkspur.platform.Network;
 import larkspur.replication.Store;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Envelope;
+import larkspur.rules.Bytes;
 import larkspur.saga.TableByte;
+import larkspur.saga.v1.StoreHeader;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import larkspur.verify.checks.Promise;
@@ -44,20 +44,17 @@ enum Bugs implements Plant {
     NO_INBOX_MARK(Promise.P14, Fault.KILL) {
         @Override
         public Store store(Store store, Loop loop) {
-            Map<ByteString, ByteString> marks = new HashMap<>();
             return new SameStore(store) {
                 @Override
-                public ByteString get(ByteString key) {
-                    return TableByte.table(key.byteAt(0)) == 'I' ? marks.get(key) : super.get(key);
-                }
-
-                @Override
                 public void put(ByteString key, ByteString value) {
-                    if (TableByte.table(key.byteAt(0)) == 'I') {
-                        marks.put(key, value);
-                    } else {
-                        super.put(key, value);
-                    }
+                    super.put(
+                            key,
+                            TableByte.table(key.byteAt(0)) == 'H'
+                                    ? Bytes.decode(StoreHeader.parser(), value).toBuilder()
+                                            .clearInboxMarks()
+                                            .build()
+                                            .toByteString()
+                                    : value);
                 }
             };
         }
@@ -103,12 +100,22 @@ enum Bugs implements Plant {
                 }
 
                 @Override
+                public void insert(ByteString key, ByteString value) {
+                    writing();
+                    super.insert(key, value);
+                }
+
+                @Override
                 public void put(ByteString key, ByteString value) {
+                    writing();
+                    super.put(key, value);
+                }
+
+                private void writing() {
                     if (onWrite != null) {
                         onWrite.run();
                         onWrite = null;
                     }
-                    super.put(key, value);
                 }
             };
         }

@@ -16,7 +16,8 @@ class GrowthTest {
 
     private static final char ORDERS = 'o';
     private static final char FINISHED_ORDERS_KEYS = 'f';
-    private static final char INBOX = 'I';
+    /** The row with the inbox's marks. */
+    private static final char INBOX = 'H';
 
     @Test
     void everythingButTheOrdersLevelsOff() {

@@ -1,6 +1,7 @@
 package larkspur.intake;
 
-import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.OutageTicked;
@@ -11,8 +12,7 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.OrderRowOrBuilder;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Backoff;
-import larkspur.rules.Bytes;
-import larkspur.rules.Table;
+import larkspur.rules.Cell;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.OutageClock;
 
@@ -22,7 +22,10 @@ import larkspur.rules.v1.OutageClock;
  * without a write, and since the clock is committed and only runs forward, so does what readers see.
  */
 final class Attempts {
-    private static final Table<OutageClock> CLOCKS = new Table<>('c', OutageClock.getDefaultInstance());
+    /** By step. */
+    private static final List<Cell<OutageClock>> CLOCKS = Stream.of('p', 'q', 'r')
+            .map(name -> new Cell<>(name, OutageClock.getDefaultInstance()))
+            .toList();
 
     private Attempts() {}
 
@@ -30,7 +33,7 @@ final class Attempts {
         OutageClock now = tick.getClock();
         OutageClock known = clock(tx, tick.getStep());
         if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
-            CLOCKS.put(tx, keyOf(tick.getStep()), now);
+            clockOf(tick.getStep()).set(tx, now);
         }
     }
 
@@ -101,7 +104,7 @@ final class Attempts {
 
     static void awaitChange(Transaction tx, OrderRow row) {
         if (isMoving(row)) {
-            tx.awaitChange(CLOCKS.locate(keyOf(row.getStep())));
+            clockOf(row.getStep()).awaitChange(tx);
         }
     }
 
@@ -126,10 +129,10 @@ final class Attempts {
     }
 
     private static OutageClock clock(Transaction tx, Step step) {
-        return CLOCKS.getOrEmpty(tx, keyOf(step));
+        return clockOf(step).get(tx);
     }
 
-    private static ByteString keyOf(Step step) {
-        return Bytes.ofByte(step.getNumber());
+    private static Cell<OutageClock> clockOf(Step step) {
+        return CLOCKS.get(step.getNumber());
     }
 }

@@ -1,6 +1,5 @@
 package larkspur.intake;
 
-import com.google.protobuf.ByteString;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Charge;
@@ -9,12 +8,12 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Table;
+import larkspur.rules.Cell;
 import larkspur.rules.Transaction;
 
 /** Counts a shard's unfinished orders, and holds them to its share of the backlog limit. */
 final class Backlogs {
-    private static final Table<Totals> TOTALS = new Table<>('t', Totals.getDefaultInstance());
+    private static final Cell<Totals> TOTALS = new Cell<>('t', Totals.getDefaultInstance());
     /** A job has at most this many orders on their way in a shard, so that new orders never queue behind a million. */
     private static final int JOB_WINDOW = 4096;
 
@@ -73,7 +72,7 @@ final class Backlogs {
         Totals totals = totals(tx);
         long stamp = Stamps.next(totals.getLastStamp(), tx.wallMillis(), tx.random());
         Totals.Builder next = totals.toBuilder().setLastStamp(stamp).setAccepted(totals.getAccepted() + 1);
-        TOTALS.put(tx, ByteString.EMPTY, add(next, Tally.PENDING, 1).build());
+        TOTALS.set(tx, add(next, Tally.PENDING, 1).build());
         return stamp;
     }
 
@@ -81,10 +80,7 @@ final class Backlogs {
         Tally from = tally(before);
         Tally to = tally(after);
         if (from != to) {
-            TOTALS.put(
-                    tx,
-                    ByteString.EMPTY,
-                    add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
+            TOTALS.set(tx, add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
         }
     }
 
@@ -134,6 +130,6 @@ final class Backlogs {
     }
 
     private static Totals totals(Transaction tx) {
-        return TOTALS.getOrEmpty(tx, ByteString.EMPTY);
+        return TOTALS.get(tx);
     }
 }

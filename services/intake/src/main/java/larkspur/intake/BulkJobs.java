@@ -1,6 +1,5 @@
 package larkspur.intake;
 
-import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -13,7 +12,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
-import larkspur.rules.Table;
+import larkspur.rules.Cell;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
 
@@ -22,7 +21,7 @@ import larkspur.rules.Transactions;
  * leader carries on where the last one stopped, and no order is taken twice.
  */
 final class BulkJobs {
-    private static final Table<JobBook> BOOK = new Table<>('j', JobBook.getDefaultInstance());
+    private static final Cell<JobBook> BOOK = new Cell<>('j', JobBook.getDefaultInstance());
     private static final int KEPT = 100;
     /**
      * This sets the pace. Steps are 10 ms apart, and further on a busy loop, so a job slows down when new orders need the node.
@@ -60,7 +59,7 @@ final class BulkJobs {
                             .setStartedAt(tx.wallMillis())
                             .setMatched(matched)
                             .setState(matched == 0 ? Job.State.FINISHED : Job.State.RUNNING));
-            BOOK.put(tx, ByteString.EMPTY, book.build());
+            BOOK.set(tx, book.build());
             ActionLog.record(tx, Action.newBuilder().setVerb(spec.getVerb()).setJob(spec));
         }
         return read(tx, spec.getId());
@@ -72,7 +71,7 @@ final class BulkJobs {
         if (index.isPresent() && isRunning(book.getEntries(index.getAsInt()))) {
             Job.Builder job =
                     book.getEntriesBuilder(index.getAsInt()).getJobBuilder().setState(Job.State.STOPPED);
-            BOOK.put(tx, ByteString.EMPTY, book.build());
+            BOOK.set(tx, book.build());
             ActionLog.record(tx, Action.newBuilder().setVerb(Verb.STOP).setJob(job.getSpec()));
         }
         return read(tx, id);
@@ -108,10 +107,7 @@ final class BulkJobs {
                     : 0;
             if (room > 0) {
                 JobBook.Entry next = advance(tx, entry, (int) Math.min(room, most), treatment);
-                BOOK.put(
-                        tx,
-                        ByteString.EMPTY,
-                        book.toBuilder().setEntries(index, next).build());
+                BOOK.set(tx, book.toBuilder().setEntries(index, next).build());
                 return true;
             }
         }
@@ -165,6 +161,6 @@ final class BulkJobs {
     }
 
     private static JobBook book(Transaction tx) {
-        return BOOK.getOrEmpty(tx, ByteString.EMPTY);
+        return BOOK.get(tx);
     }
 }

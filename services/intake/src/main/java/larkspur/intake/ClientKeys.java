@@ -13,6 +13,7 @@ import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.rules.Bytes;
+import larkspur.rules.Cell;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientKeys {
     private static final Table<KeyRow> OPEN = new Table<>('k', KeyRow.getDefaultInstance());
     private static final Table<KeyRow> CLOSED = new Table<>('f', KeyRow.getDefaultInstance());
-    private static final Table<KeyEpoch> EPOCH = new Table<>('e', KeyEpoch.getDefaultInstance());
+    private static final Cell<KeyEpoch> EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());
     private static final int DIGEST_BYTES = 14;
 
     private ClientKeys() {}
@@ -78,9 +79,8 @@ final class ClientKeys {
         if (epoch.getNumber() > 0) {
             CLOSED.deleteAll(tx, Bytes.of(epoch.getNumber() - 1));
         }
-        EPOCH.put(
+        EPOCH.set(
                 tx,
-                ByteString.EMPTY,
                 KeyEpoch.newBuilder()
                         .setNumber(epoch.getNumber() + 1)
                         .setBeganElapsedMillis(tx.elapsedMillis())
@@ -88,7 +88,7 @@ final class ClientKeys {
     }
 
     private static KeyEpoch epoch(Transaction tx) {
-        return EPOCH.getOrEmpty(tx, ByteString.EMPTY);
+        return EPOCH.get(tx);
     }
 
     private static MessageDigest sha256() {

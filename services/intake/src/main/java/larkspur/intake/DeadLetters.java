@@ -19,6 +19,7 @@ import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
 import larkspur.rules.Bytes;
+import larkspur.rules.Cell;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 
@@ -28,7 +29,7 @@ import larkspur.rules.Transaction;
  */
 final class DeadLetters {
     private static final Table<LetterRow> LETTERS = new Table<>('d', LetterRow.getDefaultInstance());
-    private static final Table<LetterCounts> COUNTS = new Table<>('n', LetterCounts.getDefaultInstance());
+    private static final Cell<LetterCounts> COUNTS = new Cell<>('n', LetterCounts.getDefaultInstance());
     private static final int CAUSE_BYTES = 2;
 
     private DeadLetters() {}
@@ -140,8 +141,7 @@ final class DeadLetters {
     }
 
     private static SortedMap<Integer, Long> matching(Transaction tx, DeadLetterFilter filter) {
-        SortedMap<Integer, Long> counts =
-                new TreeMap<>(COUNTS.getOrEmpty(tx, ByteString.EMPTY).getByCauseMap());
+        SortedMap<Integer, Long> counts = new TreeMap<>(COUNTS.get(tx).getByCauseMap());
         counts.entrySet().removeIf(count -> count.getValue() == 0 || !matches(filter, count.getKey()));
         return counts;
     }
@@ -152,11 +152,10 @@ final class DeadLetters {
     }
 
     private static void recount(Transaction tx, OrderRow.Letter letter, int delta) {
-        LetterCounts counts = COUNTS.getOrEmpty(tx, ByteString.EMPTY);
+        LetterCounts counts = COUNTS.get(tx);
         int cause = causeOf(letter);
-        COUNTS.put(
+        COUNTS.set(
                 tx,
-                ByteString.EMPTY,
                 counts.toBuilder()
                         .putByCause(cause, counts.getByCauseOrDefault(cause, 0) + delta)
                         .build());

@@ -11,7 +11,6 @@ import larkspur.events.v1.Basket;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Step;
-import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
@@ -112,7 +111,7 @@ final class StoredOrder {
     }
 
     void awaitChange() {
-        tx.awaitChange(ORDERS.locate(ref.key()));
+        tx.awaitChange(ORDERS, ref.key());
         Attempts.awaitChange(tx, row);
     }
 
@@ -138,9 +137,7 @@ final class StoredOrder {
                 .setHold(row.getHold())
                 .setCharge(row.getCharge())
                 .setTrackingNumber(row.getTrackingNumber());
-        for (HistoryEntry entry : row.getHistoryList()) {
-            view.addHistory(entry.toBuilder().setAt(acceptedAt + entry.getAt()));
-        }
+        History.show(row, acceptedAt, view);
         Attempts.show(tx, ref, row, view);
         return view.build();
     }

@@ -51,7 +51,8 @@ final class Storefront {
         Order view = order.view(request.getBasket());
         order.publish(Event.newBuilder()
                 .setOrderPlaced(OrderPlaced.newBuilder()
-                        .setBasket(request.getBasket())
+                        .setBasket(order.row().getBasket())
+                        .setCurrency(request.getBasket().getCurrency())
                         .setTotal(view.getTotal())
                         .setPaymentToken(request.getPaymentToken())));
         return Reply.newBuilder().setOrder(view);

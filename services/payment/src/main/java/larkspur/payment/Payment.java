@@ -53,7 +53,7 @@ public final class Payment implements StepRules {
         return ProviderRequest.newBuilder()
                 .setBasket(placed.getBasket())
                 .setAmount(placed.getTotal())
-                .setCurrency(placed.getBasket().getCurrency())
+                .setCurrency(placed.getCurrency())
                 .setPaymentToken(placed.getPaymentToken())
                 .build();
     }
