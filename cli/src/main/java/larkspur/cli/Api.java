@@ -97,12 +97,17 @@ final class Api {
 
     /** Whether one read, with the key and with no retry, gives the expected answer. */
     boolean succeeds(URI url, Predicate<JsonNode> expected) {
-        return probe(authorized(request("GET", url, "", PROBE_TIMEOUT)), answer -> expected.test(json(answer)));
+        return peek(url).filter(expected).isPresent();
+    }
+
+    /** One read, with the key and with no retry. Empty unless it answers 200. */
+    Optional<JsonNode> peek(URI url) {
+        return probe(authorized(request("GET", url, "", PROBE_TIMEOUT))).map(Api::json);
     }
 
     /** Whether a read that needs no key answers 200. */
     static boolean isOk(URI url) {
-        return probe(request("GET", url, "", PROBE_TIMEOUT).build(), _ -> true);
+        return probe(request("GET", url, "", PROBE_TIMEOUT).build()).isPresent();
     }
 
     /** Sets one of a simulator's controls. */
@@ -113,10 +118,10 @@ final class Api {
         }
     }
 
-    private static boolean probe(HttpRequest request, Predicate<HttpResponse<String>> expected) {
+    private static Optional<HttpResponse<String>> probe(HttpRequest request) {
         return HTTP.sendAsync(request, BodyHandlers.ofString())
-                .thenApply(answer -> answer.statusCode() == 200 && expected.test(answer))
-                .exceptionally(_ -> false)
+                .thenApply(answer -> Optional.of(answer).filter(_ -> answer.statusCode() == 200))
+                .exceptionally(_ -> Optional.empty())
                 .join();
     }
 

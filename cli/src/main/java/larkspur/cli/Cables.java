@@ -79,8 +79,9 @@ final class Cables implements AutoCloseable {
         }
     }
 
+    /** Not on virtual threads: on JDK 25.0.3 those failed in {@link #awaitWhole} with IncompatibleClassChangeError. */
     private static void inBackground(Work work) {
-        Thread.startVirtualThread(() -> {
+        Thread.ofPlatform().daemon().start(() -> {
             try {
                 work.run();
             } catch (IOException | InterruptedException _) {

@@ -15,9 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import larkspur.load.history.History;
+import larkspur.node.ClusterSettings;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,11 +33,13 @@ import picocli.CommandLine.TypeConversionException;
         sortOptions = false,
         description = "Play a seeded schedule of faults on a cluster of its own, under load, and check every order.")
 final class ChaosCommand implements Callable<Integer> {
-    private static final int FEWEST_NODES = 3;
-    private static final int MOST_NODES = 24;
+    private static final int FEWEST_NODES = Resizing.COPIES;
+    private static final int MOST_NODES = ClusterSettings.DEFAULT_SHARDS;
     private static final int MOST_ROUNDS = 20;
     private static final int HIGHEST_RATE = 10_000;
     private static final int SEEDS = 1_000_000;
+    /** Within the length of some faults, so that repairs begin and are overtaken by a node's return. */
+    private static final String REPAIR_AFTER = "8s";
     /** Shows that orders flow, before the next fault takes the blame for a stall. */
     private static final Duration CALM = Duration.ofSeconds(3);
 
@@ -79,7 +81,13 @@ final class ChaosCommand implements Callable<Integer> {
         requireWithin("--nodes", nodes, FEWEST_NODES, MOST_NODES);
         requireWithin("--rounds", rounds, 1, MOST_ROUNDS);
         requireWithin("--rate", rate, 1, HIGHEST_RATE);
-        List<Blow> schedule = Blow.schedule(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
+        List<Blow> schedule = Schedule.draw(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
+        if (schedule.stream()
+                .anyMatch(
+                        blow -> blow.nodes().size() > MOST_NODES || blow.nodes().contains(ClusterPlan.MAX_NODES))) {
+            throw new ParameterException(
+                    spec.commandLine(), "That schedule has too many nodes join. Give fewer --rounds or --nodes");
+        }
         PrintWriter out = spec.commandLine().getOut();
         out.printf("The schedule of seed %d:%n%n", seed);
         var table = new Table("#", "FAULT", "");
@@ -92,7 +100,12 @@ final class ChaosCommand implements Callable<Integer> {
 
     private int run(List<Blow> schedule, Scratch scratch, PrintWriter out) throws IOException, InterruptedException {
         Path dir = scratch.dir();
-        ClusterPlan plan = plan();
+        ClusterPlan plan = ClusterPlan.founding(
+                nodes,
+                port == null ? ClusterPlan.freePorts() : port,
+                ClusterSettings.DEFAULT_SHARDS,
+                Cables.HOST,
+                Map.of("--repair-after", REPAIR_AFTER));
         var cluster = new LocalCluster(dir, plan, Optional.empty());
         out.printf("%nStarting %d nodes and both providers in %s, which stays if anything fails.%n", nodes, dir);
         scratch.keep(true);
@@ -101,8 +114,8 @@ final class ChaosCommand implements Callable<Integer> {
                 cables.connect(node, plan.peerPort(node));
             }
             cluster.up(out);
-            var fleet = new Fleet(cluster, nodes);
-            List<Instant> times = play(schedule, new Havoc(cluster, plan, fleet, cables), dir, out);
+            var fleet = new Fleet(cluster);
+            List<Instant> times = play(schedule, new Havoc(cluster, fleet, cables), dir, out);
             reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), out);
 
             out.println();
@@ -182,14 +195,6 @@ final class ChaosCommand implements Callable<Integer> {
         }
         out.println();
         table.print(out);
-    }
-
-    private ClusterPlan plan() {
-        var plain = port == null ? ClusterPlan.onFreePorts(nodes) : new ClusterPlan(nodes, port, nodes, Map.of());
-        String peers = IntStream.range(0, nodes)
-                .mapToObj(node -> Cables.HOST + ":" + plain.peerPort(node))
-                .collect(Collectors.joining(","));
-        return new ClusterPlan(nodes, plain.port(), plain.shards(), Map.of("--peers", peers));
     }
 
     private void requireWithin(String option, long value, long least, long most) {

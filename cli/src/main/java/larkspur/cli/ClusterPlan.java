@@ -11,38 +11,52 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.node.NodeSettings;
 
 /**
  * The shape of a cluster on one machine. Node N has the ports {@code port + N} and {@code port + 100 + N}, and the
  * simulators have the last two of the 200.
  *
+ * @param founders how many nodes it was created with. Those with higher numbers have joined
+ * @param members the numbers of the nodes that should be running
+ * @param peerHost the address by which nodes know each other
  * @param nodeOptions further options of {@code larkspur node}, by flag, as they were typed
  */
-record ClusterPlan(int nodes, int port, int shards, Map<String, String> nodeOptions) {
+record ClusterPlan(
+        int founders, List<Integer> members, int port, int shards, String peerHost, Map<String, String> nodeOptions) {
     static final String HOST = "127.0.0.1";
     static final int PORTS = 2 * NodeSettings.PEER_PORT_OFFSET;
     static final int MAX_NODES = NodeSettings.PEER_PORT_OFFSET - 2;
     private static final int MAX_PORT = 65_536 - PORTS;
 
     ClusterPlan {
-        if (nodes < 1 || nodes > MAX_NODES) {
-            throw new IllegalArgumentException("--nodes must be 1 to " + MAX_NODES + ", not " + nodes);
-        }
         if (port < 1 || port > MAX_PORT) {
             throw new IllegalArgumentException("--port must be 1 to " + MAX_PORT + ", not " + port);
         }
+        members = List.copyOf(new TreeSet<>(members));
         nodeOptions = Collections.unmodifiableMap(new TreeMap<>(nodeOptions));
     }
 
-    /** On ports that are free now, below the range from which systems serve outgoing connections. */
-    static ClusterPlan onFreePorts(int nodes) {
+    static ClusterPlan founding(int nodes, int port, int shards, String peerHost, Map<String, String> nodeOptions) {
+        requireCount(nodes);
+        return new ClusterPlan(nodes, IntStream.range(0, nodes).boxed().toList(), port, shards, peerHost, nodeOptions);
+    }
+
+    static void requireCount(int nodes) {
+        if (nodes < 1 || nodes > MAX_NODES) {
+            throw new IllegalArgumentException("--nodes must be 1 to " + MAX_NODES + ", not " + nodes);
+        }
+    }
+
+    /** The first of ports that are free now, below the range from which systems serve outgoing connections. */
+    static int freePorts() {
         return new Random()
                 .ints(100, 10_000, 20_000 - PORTS)
                 .filter(first -> IntStream.range(first, first + PORTS)
                         .allMatch(each -> obstacleToBinding(each).isEmpty()))
-                .mapToObj(first -> new ClusterPlan(nodes, first, nodes, Map.of()))
                 .findFirst()
                 .orElseThrow(() -> new Failure("found no " + PORTS + " free ports in a row from 10000 to 20000"));
     }
@@ -57,7 +71,19 @@ record ClusterPlan(int nodes, int port, int shards, Map<String, String> nodeOpti
     }
 
     List<URI> nodeUrls() {
-        return IntStream.range(0, nodes).mapToObj(this::url).toList();
+        return members.stream().map(this::url).toList();
+    }
+
+    ClusterPlan with(int node) {
+        return withMembers(Stream.concat(members.stream(), Stream.of(node)));
+    }
+
+    ClusterPlan without(int node) {
+        return withMembers(members.stream().filter(member -> member != node));
+    }
+
+    String peer(int node) {
+        return peerHost + ":" + peerPort(node);
     }
 
     int peerPort(int node) {
@@ -72,7 +98,11 @@ record ClusterPlan(int nodes, int port, int shards, Map<String, String> nodeOpti
         return url(PORTS - 1);
     }
 
-    private URI url(int offset) {
+    URI url(int offset) {
         return URI.create("http://" + HOST + ":" + (port + offset));
+    }
+
+    private ClusterPlan withMembers(Stream<Integer> numbers) {
+        return new ClusterPlan(founders, numbers.toList(), port, shards, peerHost, nodeOptions);
     }
 }

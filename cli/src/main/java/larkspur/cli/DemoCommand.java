@@ -8,8 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import larkspur.node.ClusterSettings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
@@ -47,7 +49,8 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     private static int run(Path dir, PrintWriter out) throws IOException, InterruptedException {
-        ClusterPlan plan = ClusterPlan.onFreePorts(NODES);
+        ClusterPlan plan = ClusterPlan.founding(
+                NODES, ClusterPlan.freePorts(), ClusterSettings.DEFAULT_SHARDS, ClusterPlan.HOST, Map.of());
         var cluster = new LocalCluster(dir, plan, Optional.empty());
         out.printf("Starting %d nodes, a payment provider and a warehouse in %s%n", NODES, dir);
         cluster.up(out);

@@ -77,7 +77,7 @@ final class DownCommand implements Callable<Integer> {
         }
     }
 
-    private static void stop(List<Running> running, PrintWriter out) throws InterruptedException {
+    static void stop(List<Running> running, PrintWriter out) throws InterruptedException {
         running.forEach(each -> each.process().destroy());
         List<Running> left = awaitNone(running, Running::holdsOn, GRACE);
         for (Running each : left) {

@@ -20,6 +20,11 @@ enum Fault {
     CORRUPT_LOG("A gets SIGKILL, and starts with bits flipped in its log"),
     CORRUPT_ROWS("A gets SIGKILL, and starts with bits flipped in its rows"),
     TRUNCATE("A gets SIGKILL, and starts with the files of its log and rows cut short"),
+    DESTROY("A and its disk are destroyed; once its replicas are rebuilt it is declared gone"),
+    JOIN("A joins"),
+    JOIN_AND_KILL("A joins, gets SIGKILL while replicas move to it, and starts again after T"),
+    DRAIN("A is drained and switched off"),
+    DRAIN_AND_KILL("A is drained and switched off; in mid-move B gets SIGKILL, and starts again after T"),
     PAYMENT_DOWN("the payment provider refuses every call for T"),
     WAREHOUSE_DOWN("the warehouse answers no call for T"),
     PROVIDERS_MISBEHAVE("both providers lose, delay and garble answers for T");
@@ -32,8 +37,16 @@ enum Fault {
 
     /** Whether node A can no longer be trusted to hold what it acknowledged. */
     boolean losesDisk() {
-        return Set.of(WIPE, ROLL_BACK, LOSE_WITNESS, CORRUPT_LOG, CORRUPT_ROWS, TRUNCATE)
+        return Set.of(WIPE, ROLL_BACK, LOSE_WITNESS, CORRUPT_LOG, CORRUPT_ROWS, TRUNCATE, DESTROY)
                 .contains(this);
+    }
+
+    boolean addsNode() {
+        return this == JOIN || this == JOIN_AND_KILL;
+    }
+
+    boolean removesNode() {
+        return this == DESTROY || this == DRAIN || this == DRAIN_AND_KILL;
     }
 
     /** As it is typed. */

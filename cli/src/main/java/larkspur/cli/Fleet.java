@@ -29,12 +29,15 @@ final class Fleet {
         boolean holds() throws IOException, InterruptedException;
     }
 
-    Fleet(LocalCluster cluster, int nodes) {
+    Fleet(LocalCluster cluster) {
         this.cluster = cluster;
-        for (int node = 0; node < nodes; node++) {
-            Member member = cluster.node(node);
-            running.put(node, member.process().orElseThrow(() -> new Failure(member.name() + " has died by itself")));
-        }
+        cluster.plan().members().forEach(this::adopt);
+    }
+
+    /** Takes over a node that is running. */
+    void adopt(int node) {
+        Member member = cluster.node(node);
+        running.put(node, member.process().orElseThrow(() -> new Failure(member.name() + " has died by itself")));
     }
 
     void start(int node) throws IOException {

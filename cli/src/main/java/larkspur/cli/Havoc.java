@@ -7,12 +7,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Deals blows. Each ends with every node ready again, so that only one disk is ever lost at a time. */
-record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables) {
+record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
     /** A reset ends every call on its connection, so it is kept rarer. */
     private static final String MISBEHAVIOUR = Stream.of(
                     "refuse", "hang", "lose_reply", "late", "saved_error", "garbage", "slow")
@@ -29,15 +30,15 @@ record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables)
 
     /** A blow to a node that leads nothing would be too easy to survive. */
     void awaitRest() throws IOException, InterruptedException {
-        fleet.awaitReady();
         Api api = cluster.api();
         fleet.await("every node to lead its share again", () -> {
+            fleet.awaitReady();
             JsonNode status = StatusCommand.read(api);
             return new Moves(status.path("moves")).underWay() == 0
                     && status.path("nodes")
                             .valueStream()
                             .filter(node -> node.path("up").asBoolean())
-                            .allMatch(node -> StatusCommand.leads(node) > 0);
+                            .allMatch(node -> node.path("ready").asBoolean() && StatusCommand.leads(node) > 0);
         });
     }
 
@@ -71,9 +72,21 @@ record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables)
             case CORRUPT_LOG -> () -> corrupt(a, "log/*.log", Disks::flipBit, blow);
             case CORRUPT_ROWS -> () -> corrupt(a, "**/*.sst", Disks::flipBit, blow);
             case TRUNCATE -> () -> corrupt(a, "{log/*.log,**/*.sst}", Disks::truncate, blow);
-            case PAYMENT_DOWN -> () -> trouble(blow, "[{\"fault\": \"refuse\"}]", plan.paymentUrl());
-            case WAREHOUSE_DOWN -> () -> trouble(blow, "[{\"fault\": \"hang\"}]", plan.warehouseUrl());
-            case PROVIDERS_MISBEHAVE -> () -> trouble(blow, MISBEHAVIOUR, plan.paymentUrl(), plan.warehouseUrl());
+            case DESTROY -> () -> destroy(a);
+            case JOIN -> () -> join(a, () -> {});
+            case JOIN_AND_KILL -> () -> join(a, () -> crash(List.of(a), () -> fleet.pause(blow.time())));
+            case DRAIN -> () -> drain(a, () -> {});
+            case DRAIN_AND_KILL -> () -> drain(a, () -> crash(List.of(b), () -> fleet.pause(blow.time())));
+            case PAYMENT_DOWN ->
+                () -> trouble(blow, "[{\"fault\": \"refuse\"}]", cluster.plan().paymentUrl());
+            case WAREHOUSE_DOWN ->
+                () -> trouble(blow, "[{\"fault\": \"hang\"}]", cluster.plan().warehouseUrl());
+            case PROVIDERS_MISBEHAVE ->
+                () -> trouble(
+                        blow,
+                        MISBEHAVIOUR,
+                        cluster.plan().paymentUrl(),
+                        cluster.plan().warehouseUrl());
         };
     }
 
@@ -130,6 +143,38 @@ record Havoc(LocalCluster cluster, ClusterPlan plan, Fleet fleet, Cables cables)
                 throw new Failure("node " + node + " has nothing to damage in " + files);
             }
         });
+    }
+
+    private void destroy(int node) throws IOException, InterruptedException {
+        fleet.kill(List.of(node));
+        Disks.delete(disk(node));
+        cluster.retire(node);
+        awaitRoll(
+                "node " + node + "'s replicas to be rebuilt",
+                roll -> roll.holds(node) == 0 && roll.moves().underWay() == 0);
+        Roll.act(cluster.api(), node, "gone");
+    }
+
+    private void join(int node, Work inMidMove) throws IOException, InterruptedException {
+        cables.connect(node, cluster.plan().peerPort(node));
+        cluster.admit(node);
+        fleet.adopt(node);
+        awaitRoll("a replica to reach node " + node, roll -> roll.holds(node) > 0);
+        inMidMove.run();
+    }
+
+    private void drain(int node, Work inMidMove) throws IOException, InterruptedException {
+        long held = Roll.act(cluster.api(), node, "drain").path("holds").asLong();
+        awaitRoll("a replica to leave node " + node, roll -> roll.holds(node) < held);
+        inMidMove.run();
+        awaitRoll("node " + node + " to be drained", roll -> roll.state(node).equals("drained"));
+        fleet.terminate(node);
+        cluster.retire(node);
+    }
+
+    private void awaitRoll(String what, Predicate<Roll> wanted) throws IOException, InterruptedException {
+        Api api = cluster.api();
+        fleet.await(what, () -> wanted.test(Roll.read(api)));
     }
 
     private void trouble(Blow blow, String rules, URI... providers) throws IOException, InterruptedException {

@@ -25,10 +25,10 @@ final class LocalCluster {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final Path dir;
-    private final ClusterPlan plan;
     private final String storefrontKey;
     private final String operatorKey;
     private final String clusterSecret;
+    private ClusterPlan plan;
 
     /** Keeps the secrets of the stored cluster, if there is one. */
     LocalCluster(Path dir, ClusterPlan plan, Optional<ClusterFile> stored) {
@@ -39,8 +39,12 @@ final class LocalCluster {
         clusterSecret = stored.map(ClusterFile::clusterSecret).orElseGet(() -> secret("cluster"));
     }
 
+    ClusterPlan plan() {
+        return plan;
+    }
+
     List<Member> nodes() {
-        return IntStream.range(0, plan.nodes()).mapToObj(this::node).toList();
+        return plan.members().stream().map(this::node).toList();
     }
 
     List<Member> simulators() {
@@ -69,31 +73,37 @@ final class LocalCluster {
      * @return the members that it started
      */
     List<Member> up(PrintWriter out) throws IOException, InterruptedException {
-        var readiness = new Readiness(plan, operatorKey);
-        List<Member> running = Stream.concat(simulators().stream(), nodes().stream())
-                .filter(member -> member.process().isPresent())
-                .toList();
-        List<Member> absent = Stream.concat(
-                        simulators().stream().filter(simulator -> !running.contains(simulator)),
-                        nodes().stream().filter(node -> !running.contains(node) && !readiness.answers(node.url())))
+        forgetGone();
+        var asked = new Readiness(plan, operatorKey);
+        List<Member> running =
+                members().filter(member -> member.process().isPresent()).toList();
+        List<Member> absent = members()
+                .filter(member ->
+                        !running.contains(member) && (simulators().contains(member) || !asked.answers(member.url())))
                 .toList();
         for (Member member : absent) {
             member.requireFreePorts();
         }
         save();
         try (var startup = new Startup(running)) {
+            // A node that has joined takes the settings from a member, and they may have changed.
+            List<Member> joiners = plan.members().stream()
+                    .filter(id -> id >= plan.founders())
+                    .map(this::node)
+                    .toList();
             for (Member member : absent) {
-                startup.start(member);
+                if (!joiners.contains(member)) {
+                    startup.start(member);
+                }
             }
-            Optional<String> obstacle = await(readiness::obstacleToOrders, startup, START_LIMIT);
-            if (obstacle.isPresent()) {
-                throw new Failure("orders are still not accepted after %d s: %s. The logs are in %s"
-                        .formatted(
-                                START_LIMIT.toSeconds(),
-                                obstacle.get(),
-                                node(0).log().getParent()));
+            for (Member member : absent) {
+                if (joiners.contains(member)) {
+                    require(this::silentFounder, startup);
+                    startup.start(member);
+                }
             }
-            await(readiness::nodeCatchingUp, startup, CATCH_UP_PATIENCE)
+            require(() -> new Readiness(plan, operatorKey).obstacleToOrders(), startup);
+            await(() -> new Readiness(plan, operatorKey).nodeCatchingUp(), startup, CATCH_UP_PATIENCE)
                     .ifPresent(
                             url -> out.println(url + " is still catching up. Stop no other node until it is ready."));
             save();
@@ -101,12 +111,76 @@ final class LocalCluster {
         }
     }
 
-    private static Optional<String> await(Supplier<Optional<String>> obstacle, Startup startup, Duration limit)
+    /** Adds a node to cluster.json, and returns once it runs and the cluster knows of it. */
+    void admit(int id) throws IOException, InterruptedException {
+        Member node = node(id);
+        try (var startup = new Startup(List.of())) {
+            if (node.process().isEmpty()) {
+                node.requireFreePorts();
+                startup.start(node);
+            }
+            require(() -> silence(id), startup);
+            startup.keep();
+        }
+        plan = plan.with(id);
+        save();
+    }
+
+    /** Takes a node out of cluster.json. Its folder stays. */
+    void retire(int id) throws IOException {
+        plan = plan.without(id);
+        save();
+    }
+
+    private Stream<Member> members() {
+        return Stream.concat(simulators().stream(), nodes().stream());
+    }
+
+    private Optional<String> silentFounder() {
+        return plan.members().stream()
+                .filter(id -> id < plan.founders())
+                .flatMap(id -> silence(id).stream())
+                .findFirst();
+    }
+
+    private Optional<String> silence(int id) {
+        return Api.isOk(plan.url(id).resolve("/healthz"))
+                ? Optional.empty()
+                : Optional.of("the node at " + plan.url(id) + " does not answer");
+    }
+
+    /** A node that an operator has declared gone halts when it hears so, and is not started again. */
+    private List<Member> forgetGone() {
+        List<Integer> gone = plan.nodeUrls().stream()
+                .flatMap(url -> api().peek(url.resolve("/v1/nodes")).map(Roll::new).stream())
+                .limit(1)
+                .flatMap(roll ->
+                        plan.members().stream().filter(id -> roll.state(id).equals("gone")))
+                .toList();
+        List<Member> forgotten = gone.stream().map(this::node).toList();
+        gone.forEach(id -> plan = plan.without(id));
+        return forgotten;
+    }
+
+    private void require(Supplier<Optional<String>> obstacle, Startup startup)
+            throws IOException, InterruptedException {
+        Optional<String> left = await(obstacle, startup, START_LIMIT);
+        if (left.isPresent()) {
+            throw new Failure("after %d s %s. The logs are in %s"
+                    .formatted(
+                            START_LIMIT.toSeconds(), left.get(), node(0).log().getParent()));
+        }
+    }
+
+    private Optional<String> await(Supplier<Optional<String>> obstacle, Startup startup, Duration limit)
             throws IOException, InterruptedException {
         var deadline = new Deadline(limit);
         while (true) {
             startup.replaceExited();
             Optional<String> found = obstacle.get();
+            if (startup.hasExited()) {
+                forgetGone().forEach(startup::forget);
+            }
             startup.requireAlive();
             if (found.isEmpty() || !deadline.pause()) {
                 return found;
@@ -136,17 +210,27 @@ final class LocalCluster {
     }
 
     Member node(int id) {
-        URI url = plan.nodeUrls().get(id);
-        var options = new ArrayList<>(List.of(
-                "node",
-                "--id=" + id,
-                "--nodes=" + plan.nodeUrls().stream().map(URI::toString).collect(Collectors.joining(",")),
-                "--shards=" + plan.shards(),
-                "--payment-url=" + plan.paymentUrl(),
-                "--warehouse-url=" + plan.warehouseUrl(),
-                "--config=" + secretsFile()));
+        var options = new ArrayList<>(List.of("node", "--config=" + secretsFile()));
+        if (id < plan.founders()) {
+            options.addAll(List.of(
+                    "--id=" + id,
+                    "--nodes=" + list(IntStream.range(0, plan.founders()).mapToObj(plan::url)),
+                    "--peers=" + list(IntStream.range(0, plan.founders()).mapToObj(plan::peer)),
+                    "--shards=" + plan.shards(),
+                    "--payment-url=" + plan.paymentUrl(),
+                    "--warehouse-url=" + plan.warehouseUrl()));
+        } else {
+            options.addAll(List.of(
+                    "--join=" + list(plan.without(id).nodeUrls().stream()),
+                    "--url=" + plan.url(id),
+                    "--peer=" + plan.peer(id)));
+        }
         plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
-        return new Member(dir, "node-" + id, url, List.of(url.getPort(), plan.peerPort(id)), options);
+        return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);
+    }
+
+    private static String list(Stream<?> values) {
+        return values.map(Object::toString).collect(Collectors.joining(","));
     }
 
     private Member simulator(String name, URI url) {

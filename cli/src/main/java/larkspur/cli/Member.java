@@ -17,6 +17,11 @@ record Member(Path clusterDir, String name, URI url, List<Integer> ports, List<S
         return clusterDir.resolve("pids");
     }
 
+    /** A node's options change with the cluster's members. */
+    boolean isSameAs(Member other) {
+        return name.equals(other.name);
+    }
+
     Path dataDir() {
         return clusterDir.resolve("data").resolve(name);
     }

@@ -31,7 +31,6 @@ final class NodesCommand {
             throws InterruptedException {
         Api api = operator.api();
         requireAll(Roll.read(api), nodes);
-        operator.aside().println("A drain goes on even if you leave. To stop it: larkspur nodes resume NODE");
         Roll roll = Roll.drain(api, nodes, operator.aside());
         operator.print(
                 roll.json(),
@@ -60,8 +59,7 @@ final class NodesCommand {
         requireAll(roll, List.of(node));
         if (!yes) {
             operator.aside()
-                    .printf(
-                            """
+                    .printf("""
                     Node %d at %s is %s, and the map has %,d replicas on it.
 
                     A replica that restarts waits to hear from all its peers, since any of them may hold the last copy of
@@ -71,11 +69,7 @@ final class NodesCommand {
                     If its disk may still be readable, start the node on that disk instead. If the disk is lost, you
                     can also start the node at its old address on an empty folder.
 
-                    """,
-                            node,
-                            Table.text(roll.node(node).path("url")),
-                            roll.state(node),
-                            roll.node(node).path("holds").asLong());
+                    """, node, Table.text(roll.node(node).path("url")), roll.state(node), roll.holds(node));
             operator.confirm("To go on, type the node's number:", Integer.toString(node));
         }
         operator.print(

@@ -41,7 +41,7 @@ final class Readiness {
         }
         for (int shard : List.copyOf(customerOfUnheardShard.keySet())) {
             URI list = plan.nodeUrls()
-                    .get(shard % plan.nodes())
+                    .get(shard % plan.members().size())
                     .resolve("/v1/customers/" + customerOfUnheardShard.get(shard) + "/orders?limit=1");
             if (!api.succeeds(list, answer -> answer.has("orders"))) {
                 return Optional.of("shard " + shard + " has no leader");

@@ -46,6 +46,7 @@ record Roll(JsonNode json) {
     static Roll drain(Api api, List<Integer> nodes, PrintWriter out) throws InterruptedException {
         for (int node : nodes) {
             act(api, node, "drain");
+            out.printf("Node %d is draining, even if you leave. To stop that: larkspur nodes resume %1$d%n", node);
         }
         // Another node's map may be older, and not yet show the drain.
         long since = read(api).moves().version();
@@ -54,6 +55,14 @@ record Roll(JsonNode json) {
                 roll -> nodes.stream().allMatch(node -> roll.isDrained(node, since)),
                 roll -> "Draining: " + roll.holdings(nodes),
                 out);
+    }
+
+    int size() {
+        return json.path("nodes").size();
+    }
+
+    long holds(int id) {
+        return node(id).path("holds").asLong();
     }
 
     Moves moves() {
@@ -70,9 +79,7 @@ record Roll(JsonNode json) {
     }
 
     String holdings(List<Integer> nodes) {
-        return Table.few(nodes.stream()
-                .map(id -> "node %d holds %,d replicas"
-                        .formatted(id, node(id).path("holds").asLong())));
+        return Table.few(nodes.stream().map(id -> "node %d holds %,d replicas".formatted(id, holds(id))));
     }
 
     private boolean isDrained(int id, long since) {

@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ final class Startup implements AutoCloseable {
     private final List<Member> foundRunning;
 
     Startup(List<Member> foundRunning) {
-        this.foundRunning = foundRunning;
+        this.foundRunning = new ArrayList<>(foundRunning);
     }
 
     void start(Member member) throws IOException {
@@ -28,6 +29,16 @@ final class Startup implements AutoCloseable {
                 start(member);
             }
         }
+    }
+
+    boolean hasExited() {
+        return started.values().stream().anyMatch(each -> !each.process().isAlive());
+    }
+
+    /** It is no longer expected to run. */
+    void forget(Member member) {
+        foundRunning.removeIf(member::isSameAs);
+        started.keySet().removeIf(member::isSameAs);
     }
 
     /** Fails with the last words of any process that has ended. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import larkspur.directory.Directory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -16,6 +17,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "status", description = "Show the nodes, the providers, the backlog and any moves.")
 final class StatusCommand implements Callable<Integer> {
+    private static final String DIRECTORY = Directory.GROUP.service();
     private static final int MOST_NODES_SHOWN = 50;
 
     @Mixin
@@ -79,6 +81,10 @@ final class StatusCommand implements Callable<Integer> {
                     + Table.few(backlog.path("unanswered_shards").valueStream()));
         }
         new Moves(cluster.path("moves")).print(out);
+        if (nodes.valueStream().noneMatch(StatusCommand::leadsDirectory)) {
+            out.println(
+                    "The directory has no leader. Orders don't need it, but nothing is repaired or moved until it has.");
+        }
         nodes.forEach(node -> describeWaits(node, out));
     }
 
@@ -120,10 +126,19 @@ final class StatusCommand implements Callable<Integer> {
         return awaited.isEmpty() ? "catching up" : "waiting for node " + awaited;
     }
 
+    /** The directory aside, which carries no orders. */
     static long leads(JsonNode node) {
+        return groupsLed(node).filter(service -> !service.equals(DIRECTORY)).count();
+    }
+
+    private static boolean leadsDirectory(JsonNode node) {
+        return groupsLed(node).anyMatch(DIRECTORY::equals);
+    }
+
+    private static Stream<String> groupsLed(JsonNode node) {
         return replicas(node)
                 .filter(replica -> replica.path("leader").equals(node.path("id")))
-                .count();
+                .map(replica -> replica.path("service").asString());
     }
 
     /** How one node sees a provider. */

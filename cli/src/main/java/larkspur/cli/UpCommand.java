@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description = {
             "Start a cluster and both simulators on this machine.",
-            "Run again, it keeps the data and settings, and starts whatever is not running."
+            "Run again, it keeps the data and settings, starts whatever is not running, and grows or shrinks to --nodes."
         })
 final class UpCommand implements Callable<Integer> {
     private static final int DEFAULT_NODES = 3;
@@ -39,7 +40,7 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--dir", required = true, paramLabel = "D", description = "Holds cluster.json, data and logs.")
     private Path dir;
 
-    @Option(names = "--nodes", paramLabel = "N", description = "Default: " + DEFAULT_NODES + ".")
+    @Option(names = "--nodes", paramLabel = "N", description = "Default: " + DEFAULT_NODES + ", or as many as it has.")
     private @Nullable Integer nodes;
 
     @Option(
@@ -61,6 +62,12 @@ final class UpCommand implements Callable<Integer> {
     private @Nullable String keyWindow;
 
     @Option(
+            names = "--repair-after",
+            paramLabel = "TIME",
+            description = "Until a silent node is replaced. Default: 60s.")
+    private @Nullable String repairAfter;
+
+    @Option(
             names = DRILL,
             paramLabel = "CUSTOMER",
             description = "Payment's handler throws on this customer's orders. The next `up` does not keep this.")
@@ -74,7 +81,10 @@ final class UpCommand implements Callable<Integer> {
             Optional<ClusterFile> stored = ClusterFile.read(dir);
             LocalCluster cluster = cluster(stored);
             PrintWriter out = spec.commandLine().getOut();
-            List<Member> started = cluster.up(out);
+            List<Member> started = new ArrayList<>(cluster.up(out));
+            if (nodes != null && stored.isPresent()) {
+                started.addAll(new Resizing(cluster, out).to(nodes));
+            }
             report(cluster, started, out);
             stored.map(ClusterFile::settings).ifPresent(before -> reportStale(before, cluster, started, out));
         }
@@ -93,18 +103,17 @@ final class UpCommand implements Callable<Integer> {
     }
 
     private ClusterPlan fresh() {
-        int count = requireNonNullElse(nodes, DEFAULT_NODES);
-        return new ClusterPlan(
-                count,
+        return ClusterPlan.founding(
+                requireNonNullElse(nodes, DEFAULT_NODES),
                 requireNonNullElse(port, DEFAULT_PORT),
                 requireNonNullElse(shards, ClusterSettings.DEFAULT_SHARDS),
+                ClusterPlan.HOST,
                 nodeOptions(Map.of()));
     }
 
     private ClusterPlan revised(ClusterPlan before) throws IOException {
-        if (nodes != null && nodes != before.nodes()) {
-            throw new Failure("the cluster in %s has %d nodes, and %s a cluster is not built yet. Use another --dir"
-                    .formatted(dir, before.nodes(), nodes > before.nodes() ? "growing" : "shrinking"));
+        if (nodes != null) {
+            Resizing.check(before, nodes);
         }
         if (shards != null && shards != before.shards()) {
             throw new Failure("the data in %s is divided into %d shards, which can't be changed. Use another --dir"
@@ -114,10 +123,17 @@ final class UpCommand implements Callable<Integer> {
             throw new Failure("the cluster in %s is running on port %d. To move it, run `larkspur down` first"
                     .formatted(dir, before.port()));
         }
+        if (port != null && port != before.port() && before.members().getLast() >= before.founders()) {
+            throw new Failure(
+                    "the cluster in %s has nodes that joined it, and they can't all change their ports at once"
+                            .formatted(dir));
+        }
         return new ClusterPlan(
-                before.nodes(),
+                before.founders(),
+                before.members(),
                 requireNonNullElse(port, before.port()),
                 before.shards(),
+                before.peerHost(),
                 nodeOptions(before.nodeOptions()));
     }
 
@@ -126,6 +142,7 @@ final class UpCommand implements Callable<Integer> {
         options.compute("--backlog-limit", (_, old) -> backlogLimit == null ? old : backlogLimit);
         options.compute("--retry-budget", (_, old) -> retryBudget == null ? old : retryBudget);
         options.compute("--key-window", (_, old) -> keyWindow == null ? old : keyWindow);
+        options.compute("--repair-after", (_, old) -> repairAfter == null ? old : repairAfter);
         options.compute(DRILL, (_, _) -> poisonCustomer);
         return options;
     }
@@ -137,14 +154,14 @@ final class UpCommand implements Callable<Integer> {
                         member.name(),
                         member.url(),
                         member.process().map(process -> "" + process.pid()).orElse("-"),
-                        started.contains(member) ? "started" : "already running"));
+                        started.stream().anyMatch(member::isSameAs) ? "started" : "already running"));
         table.print(out);
         out.println("Orders are accepted. The keys are in " + ClusterFile.in(dir));
     }
 
     private void reportStale(ClusterPlan before, LocalCluster cluster, List<Member> started, PrintWriter out) {
         String stale = cluster.nodes().stream()
-                .filter(node -> !started.contains(node))
+                .filter(node -> started.stream().noneMatch(node::isSameAs))
                 .map(Member::name)
                 .collect(Collectors.joining(", "));
         if (!stale.isEmpty() && !nodeOptions(before.nodeOptions()).equals(before.nodeOptions())) {

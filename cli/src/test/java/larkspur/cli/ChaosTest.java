@@ -14,26 +14,29 @@ class ChaosTest {
 
     @Test
     void aSeedGivesOneScheduleWithEveryFault() {
-        List<Blow> schedule = Blow.schedule(7, 3, ALL, 2);
+        List<Blow> schedule = Schedule.draw(7, 3, ALL, 2);
 
-        assertThat(schedule).isEqualTo(Blow.schedule(7, 3, ALL, 2)).isNotEqualTo(Blow.schedule(8, 3, ALL, 2));
+        assertThat(schedule).isEqualTo(Schedule.draw(7, 3, ALL, 2)).isNotEqualTo(Schedule.draw(8, 3, ALL, 2));
         assertThat(schedule).extracting(Blow::fault).containsAll(ALL);
         assertThat(schedule).extracting(Blow::describe).noneMatch(text -> text.matches(".*\\b[ABCT]\\b.*"));
     }
 
     @Test
-    void noOtherDiskIsLostWhileDamagedRowsMayLieUnread() {
+    void threeNodesAlwaysRemainAndNoOtherDiskIsLostWhileDamagedRowsMayLieUnread() {
         for (int seed = 0; seed < 200; seed++) {
             Integer damaged = null;
-            for (Blow blow : Blow.schedule(seed, 4, ALL, 3)) {
+            for (Blow blow : Schedule.draw(seed, 4, ALL, 3)) {
+                Integer node = blow.nodes().getFirst();
+                assertThat(blow.nodes())
+                        .hasSizeGreaterThanOrEqualTo(blow.fault().removesNode() ? 4 : 3);
                 if (blow.fault().losesDisk()) {
-                    int node = blow.nodes().getFirst();
                     assertThat(damaged).as("seed %d", seed).isIn(null, node);
-                    damaged = switch (blow.fault()) {
-                        case CORRUPT_ROWS -> (Integer) node;
-                        case WIPE -> null;
-                        default -> damaged;
-                    };
+                }
+                if (blow.fault() == Fault.CORRUPT_ROWS) {
+                    damaged = node;
+                } else if (node.equals(damaged)
+                        && (blow.fault() == Fault.WIPE || blow.fault().removesNode())) {
+                    damaged = null;
                 }
             }
         }

@@ -38,8 +38,8 @@ class LifecycleIT {
             assertThat(cluster.run("up", "--retry-budget=5m").succeeded().out())
                     .contains("restart node-0, node-1, node-2");
             assertThat(cluster.node(0).path("pid")).isEqualTo(before.at("/nodes/0/pid"));
-            cluster.run("up", "--nodes=4").failedWith("growing a cluster is not built yet");
-            cluster.run("up", "--shards=4").failedWith("3 shards");
+            cluster.run("up", "--nodes=2").failedWith("3 copies");
+            cluster.run("up", "--shards=4").failedWith("24 shards");
 
             assertThat(cluster.run("down").succeeded().out()).startsWith("Stopped 5 processes");
             assertThat(cluster.running()).isEmpty();
@@ -101,7 +101,7 @@ class LifecycleIT {
 
     @Test
     void aTakenPortIsNamedAndNothingIsStored() throws Exception {
-        int port = ClusterPlan.onFreePorts(TestCluster.NODES).port();
+        int port = ClusterPlan.freePorts();
         try (var taken = new ServerSocket(port + 101, 1, InetAddress.ofLiteral(ClusterPlan.HOST))) {
             Run.larkspur("up", "--dir=" + dir, "--port=" + port).failedWith("node-1", "port " + taken.getLocalPort());
         }
@@ -118,7 +118,7 @@ class LifecycleIT {
     @Test
     void aProcessThatDiesAtStartIsNamedAndAReusedPidIsLeftAlone() throws Exception {
         Files.writeString(Files.createDirectory(dir.resolve("data")).resolve("node-1"), "not a folder");
-        String port = "--port=" + ClusterPlan.onFreePorts(TestCluster.NODES).port();
+        String port = "--port=" + ClusterPlan.freePorts();
 
         Run.larkspur("up", "--dir=" + dir, port).failedWith("node-1 exited", "data/node-1");
         assertThat(DownCommand.running(dir)).isEmpty();

@@ -23,11 +23,7 @@ final class TestCluster implements AutoCloseable {
     /** Runs {@code up} on free ports, with these further options. */
     static TestCluster up(Path dir, String... options) throws IOException, InterruptedException {
         var cluster = new TestCluster(dir);
-        cluster.run(with(
-                        options,
-                        "up",
-                        "--port=" + ClusterPlan.onFreePorts(NODES).port()))
-                .succeeded();
+        cluster.run(with(options, "up", "--port=" + ClusterPlan.freePorts())).succeeded();
         return cluster;
     }
 
@@ -94,11 +90,14 @@ final class TestCluster implements AutoCloseable {
         await().atMost(Run.PATIENCE).until(() -> Api.isOk(readyz));
     }
 
+    Api api() {
+        return new Api(List.of(url(0)), file().path("operator_key").asString());
+    }
+
     /** Until no node takes the payment provider for down. */
     void awaitPaymentUp() {
-        var api = new Api(List.of(url(0)), file().path("operator_key").asString());
         await().atMost(Run.PATIENCE)
-                .until(() -> api.get("/v1/cluster")
+                .until(() -> api().get("/v1/cluster")
                         .path("nodes")
                         .valueStream()
                         .noneMatch(node -> StatusCommand.gate(node, "payment").startsWith("down")));

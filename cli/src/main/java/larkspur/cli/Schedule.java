@@ -1,0 +1,64 @@
+package larkspur.cli;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * Draws blows that stay within what is promised, which is one lost disk at a time. Damaged rows may lie unread for long, so once a
+ * node has them no other loses its disk, until that one is wiped or leaves.
+ */
+final class Schedule {
+    /** From just past a failover to just past the timeout of a call to a provider. */
+    private static final int SHORTEST_SECONDS = 3;
+
+    private static final int LONGEST_SECONDS = 12;
+    private static final int NOBODY = -1;
+
+    private final Random random;
+    private final List<Integer> nodes;
+    private final List<Blow> blows = new ArrayList<>();
+    private int nextNode;
+    private int damaged = NOBODY;
+
+    private Schedule(long seed, int nodeCount) {
+        random = new Random(seed);
+        nodes = new ArrayList<>(IntStream.range(0, nodeCount).boxed().toList());
+        nextNode = nodeCount;
+    }
+
+    /** Each round has every one of these faults, in an order of its own. A node joins first if one can't be spared. */
+    static List<Blow> draw(long seed, int nodeCount, List<Fault> faults, int rounds) {
+        var schedule = new Schedule(seed, nodeCount);
+        for (int round = 0; round < rounds; round++) {
+            var deck = new ArrayList<>(faults);
+            Collections.shuffle(deck, schedule.random);
+            deck.forEach(schedule::add);
+        }
+        return schedule.blows;
+    }
+
+    private void add(Fault fault) {
+        if (fault.removesNode() && nodes.size() <= Resizing.COPIES) {
+            add(Fault.JOIN);
+        }
+        Collections.shuffle(nodes, random);
+        if (fault.addsNode()) {
+            nodes.addFirst(nextNode++);
+        } else if (fault.losesDisk() && damaged != NOBODY) {
+            Collections.swap(nodes, 0, nodes.indexOf(damaged));
+        }
+        var time = Duration.ofSeconds(random.nextInt(SHORTEST_SECONDS, LONGEST_SECONDS + 1));
+        blows.add(new Blow(fault, List.copyOf(nodes), time, random.nextLong()));
+
+        int struck = fault.removesNode() ? nodes.removeFirst() : nodes.getFirst();
+        if (fault == Fault.CORRUPT_ROWS) {
+            damaged = struck;
+        } else if (struck == damaged && (fault == Fault.WIPE || fault.removesNode())) {
+            damaged = NOBODY;
+        }
+    }
+}

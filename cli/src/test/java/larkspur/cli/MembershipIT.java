@@ -1,0 +1,130 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import larkspur.cli.Storefront.Basket;
+import larkspur.platform.Buckets;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Nodes that come and go. */
+class MembershipIT {
+    @TempDir
+    Path dir;
+
+    @Test
+    void aClusterGrowsToFiveAndShrinksAgainUnderLoad() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=10")) {
+            Process load = Run.command("load", "--dir=" + dir, "--rate=50", "--duration=1h")
+                    .redirectErrorStream(true)
+                    .redirectOutput(dir.resolve("load.log").toFile())
+                    .start();
+            try {
+                awaitStatus(cluster, status -> status.at("/backlog/accepted").asLong() > 100);
+
+                assertThat(cluster.run("up", "--nodes=5").succeeded().out())
+                        .containsSubsequence("Node 3 has joined", "Node 4 has joined", "Spreading");
+                awaitStatus(
+                        cluster,
+                        status -> status.path("nodes").valueStream().allMatch(node -> StatusCommand.leads(node) == 2));
+                assertThat(cluster.file().path("nodes")).hasSize(5);
+
+                assertThat(cluster.run("up", "--nodes=3").succeeded().out())
+                        .containsSubsequence("Draining", "Node 4 is drained and stopped");
+                assertThat(cluster.running()).hasSize(3 + 2);
+                assertThat(states(cluster)).containsExactly("active", "active", "active", "drained", "drained");
+            } finally {
+                load.destroy();
+                assertThat(load.waitFor(Run.PATIENCE)).isTrue();
+            }
+            cluster.run("verify").succeeded();
+
+            assertThat(cluster.run("up", "--nodes=4").succeeded().out()).contains("Node 3 has joined");
+            assertThat(states(cluster)).containsExactly("active", "active", "active", "active", "drained");
+        }
+    }
+
+    @Test
+    void aDestroyedNodeIsRepairedAndDeclaredGone() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--nodes=4", "--shards=4", "--repair-after=5s")) {
+            List<JsonNode> orders = placeOneInEach(cluster.storefront(0), 4, IntStream.range(0, 4));
+            cluster.run("nodes", "gone", "1", "--yes").failedWith("still answers");
+
+            cluster.kill(1);
+            Disks.delete(Path.of(cluster.node(1).path("data_dir").asString()));
+            awaitStatus(
+                    cluster,
+                    status -> status.at("/nodes/1/holds").asInt() == 0
+                            && status.at("/moves/groups").isEmpty());
+            assertThat(cluster.run("status").succeeded().out()).contains("down, lost");
+            cluster.run("nodes", "drain", "2").failedWith("too few active nodes");
+
+            assertThat(cluster.runTyping("y\n", "nodes", "gone", "1").err())
+                    .contains("may then be lost", "nothing was done");
+            cluster.runTyping("1\n", "nodes", "gone", "1").succeeded();
+
+            // The groups that were on both of these nodes would be down now if they had not been repaired.
+            cluster.kill(2);
+            orders.forEach(order -> cluster.storefront(0).awaitField(order, "charge", "charged"));
+            awaitStatus(cluster, status -> status.at("/moves/degraded").asInt() == 5);
+            assertThat(cluster.run("status").succeeded().out()).contains("5 short of a copy");
+
+            cluster.run("down").succeeded();
+            assertThat(cluster.run("up").succeeded().out()).contains("node-3").doesNotContain("node-1");
+        }
+    }
+
+    /** Nodes 0 to 2 hold the directory and shards 0 to 2, and nodes 3 to 5 the other shards. */
+    @Test
+    void ordersGoOnAndLeadersFailOverWhileTheDirectoryIsDown() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--nodes=6", "--shards=6")) {
+            cluster.kill(0);
+            cluster.kill(1);
+            cluster.kill(2);
+            cluster.kill(3);
+
+            Storefront shop = cluster.storefront(4);
+            for (JsonNode order : placeOneInEach(shop, 6, IntStream.of(3, 4, 5))) {
+                shop.awaitField(order, "charge", "charged");
+            }
+            cluster.startByHand(0);
+            await().atMost(Run.PATIENCE)
+                    .untilAsserted(() -> assertThat(
+                                    cluster.run("status").succeeded().out())
+                            .contains("The directory has no leader", "Node 0 waits for node 1, 2", "directory-0"));
+
+            cluster.run("up").succeeded();
+            assertThat(cluster.run("nodes", "drain", "5").succeeded().out()).contains("can be switched off");
+            cluster.run("nodes", "resume", "5").succeeded();
+            awaitStatus(cluster, status -> status.at("/nodes/5/holds").asInt() > 0);
+        }
+    }
+
+    private static List<JsonNode> placeOneInEach(Storefront shop, int shardCount, IntStream shards) {
+        return shards.mapToObj(shard -> IntStream.iterate(0, n -> n + 1)
+                        .mapToObj(n -> "shopper-" + n)
+                        .filter(customer -> Buckets.shardOf(Buckets.of(customer), shardCount) == shard)
+                        .findFirst()
+                        .orElseThrow())
+                .map(customer -> shop.place(customer, Basket.PLAIN))
+                .toList();
+    }
+
+    private static List<String> states(TestCluster cluster) throws Exception {
+        return cluster.run("nodes", "list", "--json")
+                .succeeded()
+                .json()
+                .path("nodes")
+                .findValuesAsString("state");
+    }
+
+    private static void awaitStatus(TestCluster cluster, Predicate<JsonNode> wanted) {
+        await().atMost(Run.PATIENCE).until(() -> cluster.api().get("/v1/cluster"), wanted);
+    }
+}
