@@ -18,7 +18,10 @@ public interface Database extends AutoCloseable {
     /** The last entry that has been written. */
     Position checkpoint();
 
-    /** Applies the effects in order and moves the checkpoint. All of it is durable on return, and a crash keeps all or none. */
+    /**
+     * Applies the effects, which are deleted ranges and then rows in order, and moves the checkpoint. All of it is durable on
+     * return. A crash keeps all, none, or only the deleted ranges, which the log then deletes again.
+     */
     void write(Stream<Effect> effects, Position checkpoint);
 
     /** Makes a folder of files that open as this database is now, whatever is written later. */

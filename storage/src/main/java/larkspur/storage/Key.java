@@ -50,7 +50,7 @@ public final class Key implements Comparable<Key> {
         return Long.hashCode(mix(hash ^ last));
     }
 
-    private static long mix(long word) {
+    static long mix(long word) {
         return word * GOLDEN_RATIO ^ Math.unsignedMultiplyHigh(word, GOLDEN_RATIO);
     }
 
@@ -68,6 +68,11 @@ public final class Key implements Comparable<Key> {
 
     int table() {
         return Byte.toUnsignedInt(bytes[0]);
+    }
+
+    boolean sharesPrefix(Key other, int length) {
+        return Math.min(bytes.length, other.bytes.length) >= length
+                && Arrays.equals(bytes, 0, length, other.bytes, 0, length);
     }
 
     boolean isBefore(Key other) {

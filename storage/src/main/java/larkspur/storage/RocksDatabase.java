@@ -3,11 +3,13 @@ package larkspur.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -25,25 +27,38 @@ final class RocksDatabase implements Database {
     private static final byte VERSION = 1;
 
     private final RocksDB db;
+    private final Options options;
     private final FileDisk disk;
+    private final String folder;
     private final Runnable onDamage;
+    private final KeyFilters filters = new KeyFilters();
 
-    RocksDatabase(RocksDB db, FileDisk disk, Runnable onDamage) {
-        this.db = db;
+    RocksDatabase(Options options, FileDisk disk, String folder, Runnable onDamage) throws RocksDBException {
+        this.db = RocksDB.open(options, disk.makeFolder(folder).toString());
+        this.options = options;
         this.disk = disk;
+        this.folder = folder;
         this.onDamage = onDamage;
     }
 
     @Override
     public @Nullable ByteString get(Key key) {
+        if (filters.rulesOut(key)) {
+            return null;
+        }
         // The binding's get reports an absent key through a C++ exception, which costs more than the look-up.
         byte[] value = db.keyMayExist(key.bytes(), null) ? read(key.bytes()) : null;
-        return value == null ? null : UnsafeByteOperations.unsafeWrap(value);
+        if (value == null) {
+            filters.missed(key);
+            return null;
+        }
+        return UnsafeByteOperations.unsafeWrap(value);
     }
 
     @Override
     public Cursor cursor(Key from, Key to) {
-        return new RocksCursor(to);
+        return new RocksCursor(
+                new ReadOptions().setTotalOrderSeek(!from.sharesPrefix(to, RocksEngine.PREFIX_BYTES)), to);
     }
 
     @Override
@@ -59,30 +74,65 @@ final class RocksDatabase implements Database {
 
     @Override
     public void write(Stream<Effect> effects, Position checkpoint) {
-        // One batch lands in one memtable, and so in one file.
-        try (WriteBatch batch = new WriteBatch();
-                WriteOptions unlogged = new WriteOptions();
-                FlushOptions flush = new FlushOptions()) {
-            for (Effect effect : effects.toList()) {
-                byte[] key = effect.key().bytes();
-                switch (effect.kind()) {
-                    case INSERT, PUT -> batch.put(key, effect.value().toByteArray());
-                    case DELETE -> batch.delete(key);
-                    case DELETE_RANGE -> batch.deleteRange(key, effect.value().toByteArray());
-                }
-            }
-            batch.put(
+        Pace pace = new Pace();
+        try (RocksCheckpointFile file = new RocksCheckpointFile(disk, folder, options);
+                WriteBatch ranges = new WriteBatch()) {
+            file.put(
                     CHECKPOINT_KEY,
                     ByteBuffer.allocate(1 + Integer.BYTES + Long.BYTES)
                             .put(VERSION)
                             .putInt(checkpoint.term())
                             .putLong(checkpoint.index())
                             .array());
-            db.write(unlogged.setDisableWAL(true), batch);
-            db.flush(flush.setWaitForFlush(true).setAllowWriteStall(true));
+            effects.forEachOrdered(effect -> {
+                add(effect, file, ranges);
+                pace.step();
+            });
+            deleteRanges(ranges);
+            file.handTo(db);
         } catch (RocksDBException e) {
             throw failure(e);
         }
+        filters.build(table -> hashesOf(table, pace));
+    }
+
+    private void add(Effect effect, RocksCheckpointFile file, WriteBatch ranges) {
+        byte[] key = effect.key().bytes();
+        try {
+            switch (effect.kind()) {
+                case INSERT, PUT -> {
+                    file.put(key, effect.value().toByteArray());
+                    filters.add(effect.key());
+                }
+                case DELETE -> file.delete(key);
+                case DELETE_RANGE -> ranges.deleteRange(key, effect.value().toByteArray());
+            }
+        } catch (RocksDBException e) {
+            throw failure(e);
+        }
+    }
+
+    /** The binding can't put them in a file. Even with none, this write is what waits if compaction has fallen far behind. */
+    private void deleteRanges(WriteBatch ranges) throws RocksDBException {
+        try (WriteOptions unlogged = new WriteOptions();
+                FlushOptions flush = new FlushOptions()) {
+            db.write(unlogged.setDisableWAL(true), ranges);
+            db.flush(flush.setWaitForFlush(true).setAllowWriteStall(true));
+        }
+    }
+
+    private IntStream hashesOf(int table, Pace pace) {
+        Cursor cursor =
+                new RocksCursor(new ReadOptions().setTotalOrderSeek(true).setFillCache(false), null);
+        return Stream.iterate(
+                        cursor.seek(new Key(new byte[] {(byte) table})),
+                        key -> key != null && key.table() == table,
+                        _ -> {
+                            pace.step();
+                            return cursor.next();
+                        })
+                .mapToInt(Key::hashCode)
+                .onClose(cursor::close);
     }
 
     @Override
@@ -120,13 +170,14 @@ final class RocksDatabase implements Database {
     }
 
     private final class RocksCursor implements Cursor {
-        private final Slice bound;
-        private final ReadOptions options = new ReadOptions();
+        private final ReadOptions options;
+        private final @Nullable Slice bound;
         private final RocksIterator iterator;
 
-        RocksCursor(Key to) {
-            bound = new Slice(to.bytes());
-            iterator = db.newIterator(options.setIterateUpperBound(bound));
+        RocksCursor(ReadOptions options, @Nullable Key to) {
+            this.options = options;
+            bound = to == null ? null : new Slice(to.bytes());
+            iterator = db.newIterator(bound == null ? options : options.setIterateUpperBound(bound));
         }
 
         @Override
@@ -162,7 +213,9 @@ final class RocksDatabase implements Database {
         public void close() {
             iterator.close();
             options.close();
-            bound.close();
+            if (bound != null) {
+                bound.close();
+            }
         }
     }
 }

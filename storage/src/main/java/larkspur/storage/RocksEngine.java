@@ -1,32 +1,40 @@
 package larkspur.storage;
 
+import java.time.Duration;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.TablePropertiesCollectorFactory;
 
-/**
- * A node's RocksDB instances, which share one block cache and RocksDB's two background threads. They need no shared budget
- * for write buffers: a node writes one checkpoint at a time and flushes it at once, so all other buffers are empty.
- */
+/** A node's RocksDB instances, which share one block cache and one thread for compaction. */
 public final class RocksEngine implements Database.Engine, AutoCloseable {
+    /** A scan whose bounds share this many bytes, as a customer's orders do, reads only the files that have such keys. */
+    static final int PREFIX_BYTES = 5;
+
     private static final long MIB = 1 << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int RUNS_BEFORE_MERGING = 8;
+    private static final int MOST_RUNS = 64;
 
     static {
         RocksDB.loadLibrary();
+        // Compaction gets the time that the loop leaves. Reads slow down only a little while it waits.
+        Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW);
     }
 
     private final FileDisk disk;
-    private final Cache cache = new LRUCache(128 * MIB);
+    private final Cache cache = new LRUCache(64 * MIB);
     private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
     private final Options options;
 
@@ -39,9 +47,16 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxBackgroundJobs(2)
                 .setMaxFileOpeningThreads(1)
-                // Small files make short compactions, and leave little for a snapshot's later rounds to fetch.
-                .setTargetFileSizeBase(16 * MIB)
-                .setMaxBytesForLevelBase(32 * MIB)
+                .useFixedLengthPrefixExtractor(PREFIX_BYTES)
+                // Keys are random and few rows are written twice, so levels would rewrite everything to free nothing.
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setLevel0FileNumCompactionTrigger(RUNS_BEFORE_MERGING)
+                .setLevel0SlowdownWritesTrigger(MOST_RUNS)
+                .setLevel0StopWritesTrigger(MOST_RUNS)
+                // Only a merge of the whole store frees the space of expired keys.
+                .setPeriodicCompactionSeconds(Duration.ofDays(1).toSeconds())
+                // Or the loop would delete the merged files, if its cursor was the last to hold them.
+                .setAvoidUnnecessaryBlockingIO(true)
                 // Otherwise the log's fsync waits behind a whole file that is written out at once.
                 .setBytesPerSync(MIB)
                 // Otherwise each instance reserves some 70 MiB of disk for a write-ahead log that it never uses.
@@ -61,8 +76,7 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
     @Override
     public Database open(String folder, Runnable onDamage) {
         try {
-            return new RocksDatabase(
-                    RocksDB.open(options, disk.makeFolder(folder).toString()), disk, onDamage);
+            return new RocksDatabase(options, disk, folder, onDamage);
         } catch (RocksDBException e) {
             throw RocksDatabase.failure(folder, e, onDamage);
         }

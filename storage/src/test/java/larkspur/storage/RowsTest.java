@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import larkspur.platform.Disk;
 import larkspur.storage.Effect.Kind;
 import org.junit.jupiter.api.AfterEach;
@@ -154,6 +155,34 @@ class RowsTest {
             }
         }
         assertThat(scan(draft, "q", "r", 1)).isEmpty();
+    }
+
+    @Test
+    void aTableThatIsOftenMissedStillShowsEveryRow() {
+        Draft draft = new Draft(rows);
+        int size = 0;
+        // Enough for its filter to be built, added to, outgrown and built again.
+        for (int round = 0; round < 6; round++) {
+            for (int row = 0; row < 10_000; row++, size++) {
+                assertThat(draft.get(key("k" + size))).isNull();
+                draft.write(effect(Kind.INSERT, "k" + size, "v"));
+            }
+            draft.seal();
+            draft.commit(new Position(1, ++index));
+            checkpoint();
+            assertThat(IntStream.range(0, size)).allMatch(row -> draft.get(key("k" + row)) != null);
+        }
+    }
+
+    @Test
+    void aLinkThatACrashLeftToALiveFileIsNotOverwritten() throws IOException {
+        apply(effect(Kind.PUT, "a", "1"));
+        checkpoint();
+        Files.createLink(root.resolve(ROWS).resolve(RocksCheckpointFile.NAME), root.resolve(onlyTable()));
+        apply(effect(Kind.PUT, "b", "2"));
+        checkpoint();
+        restart();
+        assertThat(scan(new Draft(rows), "a", "b", 5)).containsExactly("a=1");
     }
 
     @Test
