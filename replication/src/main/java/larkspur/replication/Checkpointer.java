@@ -15,13 +15,20 @@ final class Checkpointer {
     private final GroupLog log;
     private long cleanAt;
     private long frozenAt;
+    private double haste;
 
     Checkpointer(Host host, Rows rows, GroupLog log) {
         this.host = host;
         this.rows = rows;
         this.log = log;
         this.cleanAt = host.pulse.now();
+        this.haste = drawHaste();
         log.checkpointed(rows.checkpoint().index());
+    }
+
+    /** A node's stores fill at the same rate, so without this they would all fall due in the same second. */
+    private double drawHaste() {
+        return host.machine.random().nextDouble(1, 1.5);
     }
 
     /** One or more if a checkpoint is due: by memory, by entries, by the log that it would free, or by age. */
@@ -31,16 +38,17 @@ final class Checkpointer {
             return 0;
         }
         double memory = (double) rows.recentBytes() / host.recentRowsBytes();
-        double segments = log.pinnedSegments() / (host.limits.keptSegments() / 4.0);
+        double segments = log.pinnedSegments() / (host.limits.keptSegments() / 2.0);
         double age = (double) (host.pulse.now() - cleanAt)
                 / host.limits.checkpointAge().dividedBy(Pulse.PERIOD);
-        return Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
+        return haste * Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
     }
 
     void begin() {
         rows.freeze();
         frozenAt = host.pulse.now();
         cleanAt = frozenAt;
+        haste = drawHaste();
     }
 
     /** The disk is not keeping up. Entries then wait in the log, and a leader's writes back up to its callers. */

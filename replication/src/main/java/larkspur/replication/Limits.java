@@ -19,7 +19,7 @@ public record Limits(
         int chunkBytes,
         long snapshotBytesPerSecond) {
     public static final Limits PRODUCTION =
-            new Limits(32 << 20, 32, 128 << 20, Duration.ofSeconds(30), 512 << 10, 48 << 20);
+            new Limits(32 << 20, 32, 128 << 20, Duration.ofSeconds(60), 512 << 10, 48 << 20);
 
     public Limits {
         if (keptSegments < 3) {
