@@ -26,16 +26,17 @@ final class Arena {
     private static final int STEP_BYTES = 32;
     private static final int LARGEST_STEPPED_BYTES = 1024;
     private static final int STEPPED_CLASSES = LARGEST_STEPPED_BYTES / STEP_BYTES;
-    private static final int PAGE_BYTES = 32 << 10;
+    private static final int CLASSES = STEPPED_CLASSES + Integer.SIZE;
+    private static final int PAGE_BYTES = 16 << 10;
     private static final int STEPS_IN_PAGE = PAGE_BYTES / STEP_BYTES;
 
-    /** The first free block of each size. Each free block starts with the number of the next. */
-    private final int[] free = new int[STEPPED_CLASSES + Integer.SIZE];
-
+    // A page's blocks are of one size, and free ones are listed apart, so a block is taken and freed without being
+    // read.
+    private final int[][] free = new int[CLASSES][0];
+    private final int[] freeCount = new int[CLASSES];
     private byte[][] pages = {{}};
+    private byte[] classOfPage = {0};
     private int pageCount = 1;
-    private int unused = NONE;
-    private int unusedBytes;
 
     /** Copies the reader's current effect. */
     int store(Kind kind, EffectReader effect) {
@@ -52,9 +53,11 @@ final class Arena {
     }
 
     void free(int row) {
-        int sizeClass = sizeClass(usedBytes(row));
-        INT.set(page(row), offset(row), free[sizeClass]);
-        free[sizeClass] = row;
+        int sizeClass = classOfPage[row / STEPS_IN_PAGE];
+        if (freeCount[sizeClass] == free[sizeClass].length) {
+            free[sizeClass] = Arrays.copyOf(free[sizeClass], 2 * freeCount[sizeClass] + 1);
+        }
+        free[sizeClass][freeCount[sizeClass]++] = row;
     }
 
     Kind kind(int row) {
@@ -84,11 +87,7 @@ final class Arena {
     }
 
     int blockBytes(int row) {
-        return roundUp(usedBytes(row));
-    }
-
-    private int usedBytes(int row) {
-        return KEY + keyLength(row) + field(row, VALUE_LENGTH);
+        return bytesOf(classOfPage[row / STEPS_IN_PAGE]);
     }
 
     private int field(int row, int field) {
@@ -105,43 +104,35 @@ final class Arena {
 
     private int allocate(int size) {
         int sizeClass = sizeClass(size);
-        int row = free[sizeClass];
-        if (row != NONE) {
-            free[sizeClass] = field(row, 0);
-            return row;
+        if (freeCount[sizeClass] == 0) {
+            addPage(sizeClass);
         }
-        int bytes = roundUp(size);
-        if (size > LARGEST_STEPPED_BYTES) {
-            return addPage(bytes);
-        }
-        if (bytes > unusedBytes) {
-            unused = addPage(PAGE_BYTES);
-            unusedBytes = PAGE_BYTES;
-        }
-        row = unused;
-        unused += bytes / STEP_BYTES;
-        unusedBytes -= bytes;
-        return row;
+        return free[sizeClass][--freeCount[sizeClass]];
     }
 
-    private int addPage(int bytes) {
+    private void addPage(int sizeClass) {
         if (pageCount == pages.length) {
             pages = Arrays.copyOf(pages, 2 * pageCount);
+            classOfPage = Arrays.copyOf(classOfPage, 2 * pageCount);
         }
-        pages[pageCount] = new byte[bytes];
-        return Math.multiplyExact(pageCount++, STEPS_IN_PAGE);
+        int bytes = bytesOf(sizeClass);
+        int blocks = Math.max(1, PAGE_BYTES / bytes);
+        pages[pageCount] = new byte[blocks * bytes];
+        classOfPage[pageCount] = (byte) sizeClass;
+        int first = Math.multiplyExact(pageCount++, STEPS_IN_PAGE);
+        for (int block = blocks - 1; block >= 0; block--) {
+            free(first + block * bytes / STEP_BYTES);
+        }
     }
 
     /** Small sizes round up to a step, and large ones to a power of two. */
-    private static int roundUp(int size) {
-        return size <= LARGEST_STEPPED_BYTES
-                ? (size + STEP_BYTES - 1) & -STEP_BYTES
-                : Integer.highestOneBit(size - 1) << 1;
-    }
-
     private static int sizeClass(int size) {
         return size <= LARGEST_STEPPED_BYTES
                 ? (size - 1) / STEP_BYTES
-                : STEPPED_CLASSES + Integer.numberOfTrailingZeros(roundUp(size));
+                : STEPPED_CLASSES + Integer.SIZE - Integer.numberOfLeadingZeros(size - 1);
+    }
+
+    private static int bytesOf(int sizeClass) {
+        return sizeClass < STEPPED_CLASSES ? (sizeClass + 1) * STEP_BYTES : 1 << (sizeClass - STEPPED_CLASSES);
     }
 }

@@ -162,7 +162,7 @@ public final class Rows {
     @Nullable
     ByteString get(Key key) {
         Effect effect = recent.find(key);
-        if (effect == null) {
+        if (effect == null && stage != Stage.IDLE) {
             effect = frozen.find(key);
         }
         return effect == null ? database.get(key) : effect.valueAfter();
