@@ -110,7 +110,7 @@ public final class Gatherer implements AutoCloseable {
         progress.accept("Sorting the histories");
         Parallel.each(partitions(), workers, partition -> {
             for (History run : histories) {
-                run.read(partition, exchange -> history.add(exchange.toByteArray()));
+                run.readEncoded(partition, history::add);
             }
         });
 
