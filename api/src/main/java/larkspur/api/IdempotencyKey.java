@@ -44,8 +44,10 @@ final class IdempotencyKey {
         if (text.isEmpty() || text.codePointCount(0, text.length()) > MAX_CHARACTERS) {
             throw Problem.invalid(NAME, "must have 1 to " + MAX_CHARACTERS + " characters");
         }
-        if (text.chars().anyMatch(Character::isISOControl)) {
-            throw Problem.invalid(NAME, "must not hold control characters");
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isISOControl(text.charAt(i))) {
+                throw Problem.invalid(NAME, "must not hold control characters");
+            }
         }
     }
 }

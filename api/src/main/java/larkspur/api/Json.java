@@ -1,9 +1,9 @@
 package larkspur.api;
 
+import com.ethlo.time.ITU;
 import java.io.ByteArrayOutputStream;
-import java.time.Instant;
-import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeFormatterBuilder;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -14,21 +14,23 @@ import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** How the API writes values. Where protobuf has an empty string or a zero time for "none", JSON has null. */
 final class Json {
-    static final JsonFactory FACTORY = new JsonFactory();
+    static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     private static final Headers HEADERS = Headers.of("content-type", "application/json", "cache-control", "no-store");
-    private static final int USUAL_BYTES = 1024;
-    private static final DateTimeFormatter TIME =
-            new DateTimeFormatterBuilder().appendInstant(3).toFormatter(Locale.ROOT);
-    private static final ClassValue<List<String>> NAMES = new ClassValue<>() {
+    private static final int MILLISECOND_DIGITS = 3;
+    private static final ClassValue<List<SerializedString>> NAMES = new ClassValue<>() {
         @Override
-        protected List<String> computeValue(Class<?> type) {
+        protected List<SerializedString> computeValue(Class<?> type) {
             return Arrays.stream(type.getEnumConstants())
-                    .map(constant -> constant.toString().toLowerCase(Locale.ROOT))
+                    .map(constant -> new SerializedString(constant.toString().toLowerCase(Locale.ROOT)))
                     .toList();
         }
     };
@@ -40,7 +42,8 @@ final class Json {
     }
 
     static byte[] object(Consumer<JsonGenerator> fields) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(USUAL_BYTES);
+        // The generator has a buffer of its own, and most answers come out of it in one piece.
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
         try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject();
             fields.accept(json);
@@ -76,15 +79,30 @@ final class Json {
     }
 
     static void time(JsonGenerator json, String name, long epochMillis) {
-        json.writeStringProperty(name, epochMillis == 0 ? null : TIME.format(Instant.ofEpochMilli(epochMillis)));
+        time(json.writeName(name), epochMillis);
+    }
+
+    static void time(JsonGenerator json, long epochMillis) {
+        if (epochMillis == 0) {
+            json.writeNull();
+            return;
+        }
+        LocalDateTime time = LocalDateTime.ofEpochSecond(
+                Math.floorDiv(epochMillis, 1000), Math.floorMod(epochMillis, 1000) * 1_000_000, ZoneOffset.UTC);
+        byte[] text = new byte[ITU.MAX_FORMAT_LENGTH];
+        json.writeRawUTF8String(text, 0, ITU.formatUtc(time.atOffset(ZoneOffset.UTC), MILLISECOND_DIGITS, text, 0));
     }
 
     static void reason(JsonGenerator json, Reason reason) {
         json.writeStringProperty("reason", reason == Reason.NO_REASON ? null : name(reason));
     }
 
-    @SuppressWarnings("EnumOrdinal")
     static String name(Enum<?> constant) {
+        return encoded(constant).getValue();
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    static SerializedString encoded(Enum<?> constant) {
         return NAMES.get(constant.getDeclaringClass()).get(constant.ordinal());
     }
 }

@@ -1,59 +1,97 @@
 package larkspur.api;
 
+import java.util.Locale;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Line;
 import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.Order;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 
-/** Writes an order's fields. */
+/** Writes an order's fields. Every request of a shopper ends here, so their names are encoded only once. */
 final class OrderJson {
+    private enum Field {
+        ID,
+        CUSTOMER,
+        VERSION,
+        STATUS,
+        STEP,
+        REPLAYS,
+        ATTEMPT,
+        NEXT_ATTEMPT_AT,
+        HOLD,
+        CHARGE,
+        TOTAL,
+        CURRENCY,
+        ACCEPTED_AT,
+        SKU,
+        QUANTITY,
+        UNIT_PRICE,
+        NAME,
+        LINE1,
+        LINE2,
+        CITY,
+        REGION,
+        POSTAL_CODE,
+        COUNTRY,
+        OUTCOME,
+        AT;
+
+        @SuppressWarnings("ImmutableEnumChecker") // It only caches its own bytes.
+        private final SerializedString encoded = new SerializedString(name().toLowerCase(Locale.ROOT));
+
+        JsonGenerator of(JsonGenerator json) {
+            return json.writeName(encoded);
+        }
+    }
+
     private OrderJson() {}
 
     static void write(JsonGenerator json, Order order) {
-        json.writeStringProperty("id", order.getId())
-                .writeStringProperty("customer", order.getCustomer())
-                .writeNumberProperty("version", order.getVersion())
-                .writeStringProperty("status", Json.name(order.getStatus()))
-                .writeStringProperty("step", Json.name(order.getStep()))
-                .writeNumberProperty("replays", order.getReplays())
-                .writeNumberProperty("attempt", order.getAttempt());
-        Json.time(json, "next_attempt_at", order.getNextAttemptAt());
+        Field.ID.of(json).writeString(order.getId());
+        Field.CUSTOMER.of(json).writeString(order.getCustomer());
+        Field.VERSION.of(json).writeNumber(order.getVersion());
+        Field.STATUS.of(json).writeString(Json.encoded(order.getStatus()));
+        Field.STEP.of(json).writeString(Json.encoded(order.getStep()));
+        Field.REPLAYS.of(json).writeNumber(order.getReplays());
+        Field.ATTEMPT.of(json).writeNumber(order.getAttempt());
+        Json.time(Field.NEXT_ATTEMPT_AT.of(json), order.getNextAttemptAt());
         Json.reason(json, order.getReason());
-        json.writeStringProperty("hold", Json.name(order.getHold()))
-                .writeStringProperty("charge", Json.name(order.getCharge()));
+        Field.HOLD.of(json).writeString(Json.encoded(order.getHold()));
+        Field.CHARGE.of(json).writeString(Json.encoded(order.getCharge()));
         Json.text(json, "tracking_number", order.getTrackingNumber());
-        json.writeNumberProperty("total", order.getTotal())
-                .writeStringProperty("currency", order.getBasket().getCurrency());
-        Json.time(json, "accepted_at", order.getAcceptedAt());
+        Field.TOTAL.of(json).writeNumber(order.getTotal());
+        Field.CURRENCY.of(json).writeString(order.getBasket().getCurrency());
+        Json.time(Field.ACCEPTED_AT.of(json), order.getAcceptedAt());
         Json.objects(json, "lines", order.getBasket().getLinesList(), OrderJson::line);
         Json.object(json, "ship_to", order.getBasket().getShipTo(), OrderJson::address);
         Json.objects(json, "history", order.getHistoryList(), OrderJson::historyEntry);
     }
 
     private static void line(JsonGenerator json, Line line) {
-        json.writeStringProperty("sku", line.getSku())
-                .writeNumberProperty("quantity", line.getQuantity())
-                .writeNumberProperty("unit_price", line.getUnitPrice());
+        Field.SKU.of(json).writeString(line.getSku());
+        Field.QUANTITY.of(json).writeNumber(line.getQuantity());
+        Field.UNIT_PRICE.of(json).writeNumber(line.getUnitPrice());
     }
 
     /** The optional parts are left out rather than null, so that the address equals the one that was sent. */
     private static void address(JsonGenerator json, Address address) {
-        json.writeStringProperty("name", address.getName()).writeStringProperty("line1", address.getLine1());
+        Field.NAME.of(json).writeString(address.getName());
+        Field.LINE1.of(json).writeString(address.getLine1());
         if (!address.getLine2().isEmpty()) {
-            json.writeStringProperty("line2", address.getLine2());
+            Field.LINE2.of(json).writeString(address.getLine2());
         }
-        json.writeStringProperty("city", address.getCity());
+        Field.CITY.of(json).writeString(address.getCity());
         if (!address.getRegion().isEmpty()) {
-            json.writeStringProperty("region", address.getRegion());
+            Field.REGION.of(json).writeString(address.getRegion());
         }
-        json.writeStringProperty("postal_code", address.getPostalCode())
-                .writeStringProperty("country", address.getCountry());
+        Field.POSTAL_CODE.of(json).writeString(address.getPostalCode());
+        Field.COUNTRY.of(json).writeString(address.getCountry());
     }
 
     private static void historyEntry(JsonGenerator json, HistoryEntry entry) {
-        json.writeStringProperty("step", Json.name(entry.getStep()))
-                .writeStringProperty("outcome", Json.name(entry.getOutcome()));
-        Json.time(json, "at", entry.getAt());
+        Field.STEP.of(json).writeString(Json.encoded(entry.getStep()));
+        Field.OUTCOME.of(json).writeString(Json.encoded(entry.getOutcome()));
+        Json.time(Field.AT.of(json), entry.getAt());
     }
 }

@@ -52,9 +52,13 @@ final class Query {
         return new Query(values);
     }
 
+    static boolean isEncoded(String text) {
+        return text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
+    }
+
     static String decode(String encoded, String field) {
         try {
-            return encoded.indexOf('%') < 0 && encoded.indexOf('+') < 0 ? encoded : URLDecoder.decode(encoded, UTF_8);
+            return isEncoded(encoded) ? URLDecoder.decode(encoded, UTF_8) : encoded;
         } catch (IllegalArgumentException e) {
             throw Problem.invalid(field, "has a % that is not followed by two hexadecimal digits");
         }

@@ -10,7 +10,9 @@ record Router(List<Route> routes) {
     /** The decoded segments of a path, from the empty one before its first slash. A slash at the end makes no difference. */
     static List<String> split(String path) {
         List<String> segments = Arrays.asList(path.split("/"));
-        segments.replaceAll(segment -> Query.decode(segment, "path"));
+        if (Query.isEncoded(path)) {
+            segments.replaceAll(segment -> Query.decode(segment, "path"));
+        }
         return segments;
     }
 

@@ -1,5 +1,6 @@
 package larkspur.providers;
 
+import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
@@ -11,11 +12,13 @@ import larkspur.rules.v1.Call;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.ByteArrayBuilder;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Writes the JSON of calls. Each operation tells its provider only what it needs. */
 final class CallBodies {
-    private static final JsonFactory JSON = new JsonFactory();
+    static final JsonFactory JSON = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     private CallBodies() {}
 
@@ -47,7 +50,7 @@ final class CallBodies {
     }
 
     private static byte[] body(Call call, Consumer<JsonGenerator> rest) {
-        ByteArrayBuilder bytes = new ByteArrayBuilder(512);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject();
             json.writeStringProperty("order", call.getReference());

@@ -1,80 +1,126 @@
 package larkspur.providers;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
+import com.ethlo.time.ITU;
 import java.time.DateTimeException;
-import java.time.Instant;
-import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Provider;
 import larkspur.saga.Provider.Answer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.exc.StreamReadException;
 
-/** Reads providers' answers. One that can't be read in full leaves the call in doubt. */
+/** Reads providers' answers. One that can't be read in full leaves the call in doubt. Unknown fields are passed over. */
 final class Verdicts {
-    private static final JsonMapper JSON = JsonMapper.shared();
-    private static final ObjectReader ONE = JSON.readerFor(Body.class);
-    private static final ObjectReader MANY = JSON.readerFor(Lookup.class);
     private static final Answer UNREADABLE = new Provider.InDoubt("the answer can't be read");
 
     private Verdicts() {}
 
-    record Body(
-            @Nullable String key,
-            @Nullable String result,
-            @JsonProperty("expires_at") @Nullable String expiresAt,
-            @JsonProperty("tracking_number") @Nullable String trackingNumber) {}
+    private static final class Body {
+        @Nullable
+        String key;
 
-    record Lookup(@Nullable List<@Nullable Body> verdicts) {}
+        @Nullable
+        String result;
 
-    static Answer read(byte[] json) {
-        return readable(() -> answer(ONE.readValue(json)));
+        @Nullable
+        String expiresAt;
+
+        @Nullable
+        String trackingNumber;
     }
 
-    /** The key has been closed, so if it has no verdict it never will. */
+    static Answer read(byte[] json) {
+        return whole(json, parser -> answer(body(parser)));
+    }
+
     static Answer find(byte[] json, String key) {
-        return readable(() -> {
-            Lookup lookup = MANY.readValue(json);
-            if (lookup == null || lookup.verdicts() == null) {
-                return UNREADABLE;
-            }
-            for (Body body : lookup.verdicts()) {
-                if (body == null || body.key() == null) {
-                    return UNREADABLE;
-                }
-                if (body.key().equals(key)) {
-                    return answer(body);
+        return whole(json, parser -> {
+            expect(parser, JsonToken.START_OBJECT);
+            Answer answer = UNREADABLE;
+            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+                parser.nextToken();
+                if (name.equals("verdicts")) {
+                    answer = among(parser, key);
+                } else {
+                    parser.skipChildren();
                 }
             }
-            return new Provider.Blocked();
+            return answer;
         });
     }
 
-    private static Answer answer(@Nullable Body body) {
-        if (body == null || body.result() == null) {
+    /** The key has been closed, so if it has no verdict it never will. */
+    private static Answer among(JsonParser parser, String key) {
+        expect(parser, JsonToken.START_ARRAY);
+        Answer found = null;
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            Body body = body(parser);
+            if (found == null && body.key == null) {
+                found = UNREADABLE;
+            } else if (found == null && key.equals(body.key)) {
+                found = answer(body);
+            }
+        }
+        return found == null ? new Provider.Blocked() : found;
+    }
+
+    private static Body body(JsonParser parser) {
+        expect(parser, JsonToken.START_OBJECT);
+        Body body = new Body();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+            parser.nextToken();
+            switch (name) {
+                case "key" -> body.key = text(parser);
+                case "result" -> body.result = text(parser);
+                case "expires_at" -> body.expiresAt = text(parser);
+                case "tracking_number" -> body.trackingNumber = text(parser);
+                default -> parser.skipChildren();
+            }
+        }
+        return body;
+    }
+
+    private static @Nullable String text(JsonParser parser) {
+        if (parser.currentToken().isStructStart()) {
+            throw new StreamReadException(parser, "Expected text");
+        }
+        return parser.getValueAsString();
+    }
+
+    private static Answer answer(Body body) {
+        if (body.result == null) {
             return UNREADABLE;
         }
-        if (body.result().equals("blocked")) {
+        if (body.result.equals("blocked")) {
             return new Provider.Blocked();
         }
-        Verdict.Builder verdict = Verdict.newBuilder().setResult(body.result());
-        if (body.trackingNumber() != null) {
-            verdict.setReceipt(body.trackingNumber());
+        Verdict.Builder verdict = Verdict.newBuilder().setResult(body.result);
+        if (body.trackingNumber != null) {
+            verdict.setReceipt(body.trackingNumber);
         }
-        if (body.expiresAt() != null) {
-            verdict.setExpiresAt(Instant.parse(body.expiresAt()).toEpochMilli());
+        if (body.expiresAt != null) {
+            verdict.setExpiresAt(ITU.parseDateTime(body.expiresAt).toInstant().toEpochMilli());
         }
         return new Provider.Decided(verdict.build());
     }
 
-    private static Answer readable(Supplier<Answer> reading) {
-        try {
-            return reading.get();
-        } catch (JacksonException | DateTimeException | ArithmeticException e) {
+    private static Answer whole(byte[] json, Function<JsonParser, Answer> reading) {
+        try (JsonParser parser = CallBodies.JSON.createParser(ObjectReadContext.empty(), json)) {
+            parser.nextToken();
+            Answer answer = reading.apply(parser);
+            return parser.nextToken() == null ? answer : UNREADABLE;
+        } catch (JacksonException | DateTimeException e) {
             return UNREADABLE;
+        }
+    }
+
+    private static void expect(JsonParser parser, JsonToken token) {
+        if (parser.currentToken() != token) {
+            throw new StreamReadException(parser, "Expected " + token);
         }
     }
 }

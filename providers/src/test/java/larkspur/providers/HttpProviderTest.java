@@ -92,6 +92,14 @@ class HttpProviderTest {
                 "{'result':",
                 "<html>",
                 "{'result':'authorized','expires_at':'soon'}",
+                "{'result':'authorized','expires_at':''}",
+                "{'result':'authorized','expires_at':'2027-02-30T00:00:00Z'}",
+                "{'result':{'result':'authorized'}}",
+                "{'result':'authorized','verdicts':[]} and more",
+                "{'result':'authorized','verdicts':[]",
+                "{'other':{'result':'authorized','verdicts':[]}}",
+                "{'verdicts':null}",
+                "{'verdicts':[null]}",
                 "{'verdicts':[{}]}"
             })
     void anUnreadableAnswerLeavesTheCallInDoubt(String body) {
