@@ -25,6 +25,7 @@ import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +58,7 @@ final class NodeProcess {
      * @param map one that another node has given it, which it uses unless its own is later
      */
     static void run(NodeSettings settings, News map) throws InterruptedException {
-        NettyLoop loop = new NettyLoop("loop");
+        NettyLoop loop = new NettyLoop("loop", new Pace());
         PeerNetwork network = new PeerNetwork(
                 loop,
                 settings.id(),

@@ -3,51 +3,74 @@ package larkspur.platform;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * Gathers a node's costly work into ticks, so that many orders share one fsync and one packet to each peer. A tick comes
- * at once when the node is idle. Under load ticks are spaced so that they take a bounded share of the loop's time.
+ * Gathers a node's costly work into ticks, so that many orders share one fsync and one packet to each peer. A tick comes at
+ * once if the last one is a period ago.
+ *
+ * <p>Only the start of a batch needs to wait. Its acknowledgements, and the answers that those release, are batches already,
+ * and there are no more of them if they leave at once. So they {@link #hurry}, and a commit waits for one tick and not three.
  */
 public final class Ticker {
     /** The parts of a tick, in order. Nothing else runs between them. */
     public enum Phase {
         /** Starts work that should join this tick's commit. */
         WORK,
-        /** Seals entries, syncs the log and only then releases the messages that depend on it. */
+        /** Closes the entries that have gathered. */
+        SEAL,
+        /** Syncs the log and only then releases the messages that depend on it. */
         COMMIT,
         /** Writes to sockets. */
-        FLUSH
+        FLUSH,
+        /** Does what no packet should wait for, while the packets travel. */
+        APPLY
     }
 
-    private static final Duration LONGEST_GAP = Duration.ofMillis(4);
-    private static final int GAP_TO_COST_RATIO = 4;
+    private static final Set<Phase> WHOLE = EnumSet.allOf(Phase.class);
+    private static final Set<Phase> HURRIED = EnumSet.of(Phase.COMMIT, Phase.FLUSH);
 
     private final Loop loop;
+    private final Supplier<Duration> period;
     private final Map<Phase, List<Job>> requested = new EnumMap<>(Phase.class);
     private final List<Job> running = new ArrayList<>();
     private boolean scheduled;
-    private long lastEndNanos;
-    private long meanCostNanos;
+    private boolean hurrying;
+    private long nextNanos;
 
-    public Ticker(Loop loop) {
+    /** The period, from the start of one tick to the start of the next, is asked for in each tick. */
+    public Ticker(Loop loop, Supplier<Duration> period) {
         this.loop = loop;
-        this.lastEndNanos = loop.nanoTime();
-        for (Phase phase : Phase.values()) {
+        this.period = period;
+        this.nextNanos = loop.nanoTime();
+        for (Phase phase : WHOLE) {
             requested.put(phase, new ArrayList<>());
         }
     }
 
     /** Makes a job, which does nothing until it is requested. */
     public Job job(Phase phase, Runnable work) {
-        return new Job(requested.computeIfAbsent(phase, _ -> new ArrayList<>()), work);
+        return new Job(queueOf(phase), work);
+    }
+
+    /** Runs COMMIT and FLUSH as soon as the input at hand has been read, without waiting for a tick. */
+    public void hurry() {
+        if (!hurrying) {
+            hurrying = true;
+            loop.execute(() -> {
+                hurrying = false;
+                run(HURRIED);
+            });
+        }
     }
 
     private void schedule() {
         scheduled = true;
-        long gap = Math.min(meanCostNanos * GAP_TO_COST_RATIO, LONGEST_GAP.toNanos());
-        long wait = lastEndNanos + gap - loop.nanoTime();
+        long wait = nextNanos - loop.nanoTime();
         if (wait > 0) {
             loop.schedule(Duration.ofNanos(wait), this::tick);
         } else {
@@ -56,8 +79,19 @@ public final class Ticker {
     }
 
     private void tick() {
-        long start = loop.nanoTime();
-        for (List<Job> jobs : requested.values()) {
+        if (hasWork()) {
+            nextNanos = loop.nanoTime() + period.get().toNanos();
+            run(WHOLE);
+        }
+        scheduled = false;
+        if (hasWork()) {
+            schedule();
+        }
+    }
+
+    private void run(Set<Phase> phases) {
+        for (Phase phase : phases) {
+            List<Job> jobs = queueOf(phase);
             running.addAll(jobs);
             jobs.clear();
             for (Job job : running) {
@@ -66,14 +100,19 @@ public final class Ticker {
             }
             running.clear();
         }
-        lastEndNanos = loop.nanoTime();
-        meanCostNanos += (lastEndNanos - start - meanCostNanos) / 8;
-        scheduled = false;
+    }
+
+    private boolean hasWork() {
         for (List<Job> jobs : requested.values()) {
-            if (!scheduled && !jobs.isEmpty()) {
-                schedule();
+            if (!jobs.isEmpty()) {
+                return true;
             }
         }
+        return false;
+    }
+
+    private List<Job> queueOf(Phase phase) {
+        return requested.computeIfAbsent(phase, _ -> new ArrayList<>());
     }
 
     /** Work that runs once in a tick, however often it was requested. */

@@ -1,11 +1,13 @@
 package larkspur.testkit;
 
+import java.time.Duration;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 
 /** One life of a node, from its start until it is killed. */
 public final class SimulatedProcess {
+
     private final int node;
     private final SimulatedLoop loop;
     private final Ticker ticker;
@@ -14,7 +16,7 @@ public final class SimulatedProcess {
     SimulatedProcess(int node, SimulatedLoop loop, SimulatedNetwork wires) {
         this.node = node;
         this.loop = loop;
-        this.ticker = new Ticker(loop);
+        this.ticker = new Ticker(loop, () -> Duration.ZERO);
         this.network = wires.attach(node, loop, ticker);
     }
 

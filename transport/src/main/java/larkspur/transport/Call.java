@@ -10,6 +10,9 @@ final class Call {
     final long deadlineNanos;
     final Consumer<HttpClient.Result> callback;
 
+    final Chain.Link<Call> waiting = new Chain.Link<>(this);
+    final Chain.Link<Call> timed = new Chain.Link<>(this);
+
     /** Null for as long as no byte of the request has been written. */
     @Nullable
     Http2ClientConnection connection;

@@ -2,9 +2,7 @@ package larkspur.transport;
 
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 import larkspur.platform.Loop;
 
@@ -12,39 +10,33 @@ import larkspur.platform.Loop;
 final class Deadlines {
     private final Loop loop;
     private final Consumer<Call> expire;
-    private final Map<Long, SequencedSet<Call>> byTimeout = new HashMap<>();
+    private final Map<Long, Chain<Call>> byTimeout = new HashMap<>();
 
     Deadlines(Loop loop, Consumer<Call> expire) {
         this.loop = loop;
         this.expire = expire;
     }
 
+    /** A call that ends in time removes its own link. */
     void add(Call call) {
-        byTimeout.computeIfAbsent(call.timeoutNanos, this::newQueue).add(call);
+        byTimeout.computeIfAbsent(call.timeoutNanos, this::newQueue).add(call.timed);
     }
 
-    void remove(Call call) {
-        SequencedSet<Call> queue = byTimeout.get(call.timeoutNanos);
-        if (queue != null) {
-            queue.remove(call);
-        }
-    }
-
-    private SequencedSet<Call> newQueue(long timeoutNanos) {
-        SequencedSet<Call> queue = new LinkedHashSet<>();
+    private Chain<Call> newQueue(long timeoutNanos) {
+        Chain<Call> queue = new Chain<>();
         loop.schedule(Duration.ofNanos(timeoutNanos), () -> expireDue(timeoutNanos, queue));
         return queue;
     }
 
-    private void expireDue(long timeoutNanos, SequencedSet<Call> queue) {
+    private void expireDue(long timeoutNanos, Chain<Call> queue) {
         long now = loop.nanoTime();
-        while (!queue.isEmpty() && queue.getFirst().deadlineNanos - now <= 0) {
+        while (!queue.isEmpty() && queue.first().deadlineNanos - now <= 0) {
             expire.accept(queue.removeFirst());
         }
         if (queue.isEmpty()) {
             byTimeout.remove(timeoutNanos);
         } else {
-            Duration untilNext = Duration.ofNanos(queue.getFirst().deadlineNanos - loop.nanoTime());
+            Duration untilNext = Duration.ofNanos(queue.first().deadlineNanos - loop.nanoTime());
             loop.schedule(untilNext, () -> expireDue(timeoutNanos, queue));
         }
     }

@@ -1,10 +1,13 @@
 package larkspur.transport;
 
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Header fields in order. Names are in lower case, as HTTP/2 has them; a value has one character for each byte. */
@@ -26,19 +29,36 @@ public final class Headers {
         return new Headers(namesAndValues);
     }
 
-    /** Copies decoded fields, less HTTP/2's pseudo-headers. */
-    static Headers copyOf(Iterator<Map.Entry<CharSequence, CharSequence>> fields, int count) {
-        String[] copy = new String[2 * count];
+    /** Copies HTTP/1's fields, whose names come in any case. */
+    static Headers copyOf(HttpHeaders fields) {
+        return new Headers(fields.entries().stream()
+                .flatMap(field -> Stream.of(
+                        field.getKey().toLowerCase(Locale.ROOT),
+                        field.getValue().trim()))
+                .toArray(String[]::new));
+    }
+
+    /** Leaves out the pseudo-headers. The decoder has refused names in upper case. */
+    static Headers copyOf(Http2Headers fields) {
+        String[] copy = new String[2 * fields.size()];
         int end = 0;
-        while (fields.hasNext()) {
-            Map.Entry<CharSequence, CharSequence> field = fields.next();
+        for (Map.Entry<CharSequence, CharSequence> field : fields) {
             String name = field.getKey().toString();
             if (!name.startsWith(":")) {
-                copy[end++] = name.toLowerCase(Locale.ROOT);
+                copy[end++] = name;
                 copy[end++] = field.getValue().toString().trim();
             }
         }
         return new Headers(Arrays.copyOf(copy, end));
+    }
+
+    Http2Headers toHttp2() {
+        // Nothing is looked up in a head that is sent, so it gets the smallest table.
+        Http2Headers head = new DefaultHttp2Headers(false, 2);
+        for (int i = 0; i < size(); i++) {
+            head.add(name(i), value(i));
+        }
+        return head;
     }
 
     void forEach(BiConsumer<String, String> action) {

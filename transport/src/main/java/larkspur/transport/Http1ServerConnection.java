@@ -95,8 +95,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         String target = head.uri().startsWith("/")
                 ? head.uri()
                 : SCHEME_AND_HOST.matcher(head.uri()).replaceFirst("");
-        Headers headers = Headers.copyOf(
-                head.headers().iteratorCharSequence(), head.headers().size());
+        Headers headers = Headers.copyOf(head.headers());
         Turn turn = new Turn(head.method().name(), target, headers);
         turn.keepAlive = HttpUtil.isKeepAlive(head);
         turn.chunksAllowed = head.protocolVersion().equals(HTTP_1_1);

@@ -4,10 +4,9 @@ import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +31,12 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     private final InetSocketAddress address;
     private final Deadlines deadlines;
-    private final SequencedSet<Call> waiting = new LinkedHashSet<>();
+    private final Chain<Call> waiting = new Chain<>();
     /** The current one, and those that only finish their calls. */
     private final Set<Http2ClientConnection> connections = new HashSet<>();
 
     private @Nullable Http2ClientConnection current;
+    private int waitingCount;
     private boolean connecting;
     private long nextConnectNanos;
     private boolean closed;
@@ -64,13 +64,14 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
-        if (closed || waiting.size() >= MAX_WAITING) {
+        if (closed || waitingCount >= MAX_WAITING) {
             NotSent refusal = closed ? CLOSED : new NotSent(MAX_WAITING + " requests are waiting to be sent");
             loop.execute(() -> callback.accept(refusal));
             return;
         }
         Call call = new Call(request, loop.nanoTime(), timeout.toNanos(), callback);
-        waiting.add(call);
+        waiting.add(call.waiting);
+        waitingCount++;
         deadlines.add(call);
         wake();
     }
@@ -102,13 +103,13 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     }
 
     /** Called just before a connection flushes. */
-    void fill(Http2ClientConnection connection) {
-        while (connection.equals(current) && !waiting.isEmpty() && connection.hasRoom()) {
-            Call call = waiting.removeFirst();
+    void fill(Channel channel) {
+        while (current != null && current.isOn(channel) && !waiting.isEmpty() && current.hasRoom()) {
+            Call call = endWait(waiting.first());
             if (call.deadlineNanos - loop.nanoTime() > 0) {
-                connection.start(call);
+                current.start(call);
             } else {
-                deadlines.remove(call);
+                call.timed.remove();
                 loop.execute(() -> finish(call, TIMED_OUT));
             }
         }
@@ -131,7 +132,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     }
 
     void finish(Call call, Result result) {
-        deadlines.remove(call);
+        call.timed.remove();
         NettyLoop.guard(() -> call.callback.accept(result));
     }
 
@@ -156,15 +157,22 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     }
 
     private void failWaiting(NotSent failure) {
-        List<Call> calls = List.copyOf(waiting);
-        waiting.clear();
+        List<Call> calls = new ArrayList<>();
+        while (!waiting.isEmpty()) {
+            calls.add(endWait(waiting.first()));
+        }
         calls.forEach(call -> finish(call, failure));
+    }
+
+    private Call endWait(Call call) {
+        call.waiting.remove();
+        waitingCount--;
+        return call;
     }
 
     private void expire(Call call) {
         if (call.connection == null) {
-            waiting.remove(call);
-            finish(call, TIMED_OUT);
+            finish(endWait(call), TIMED_OUT);
         } else {
             call.connection.timeOut(call);
         }

@@ -5,7 +5,7 @@ import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
@@ -39,16 +39,21 @@ final class Http2ClientConnection extends Http2Endpoint {
     private String closeCause = "the connection closed";
 
     Http2ClientConnection(Http2Client client, Channel channel) {
-        super(false);
+        Outflow outflow = new Outflow(client.loop, channel, () -> client.fill(channel));
+        super(false, outflow);
         this.client = client;
         this.channel = channel;
-        this.outflow = new Outflow(client.loop, channel, () -> client.fill(this));
+        this.outflow = outflow;
         new Events().install();
     }
 
     void open() {
         channel.pipeline().addLast(this);
         watch();
+    }
+
+    boolean isOn(Channel other) {
+        return channel.equals(other);
     }
 
     void requestFlush() {
@@ -67,12 +72,12 @@ final class Http2ClientConnection extends Http2Endpoint {
 
     void start(Call call) {
         HttpRequest request = call.request;
-        Http2Headers head = new DefaultHttp2Headers(false)
+        Http2Headers head = request.headers()
+                .toHttp2()
                 .method(request.method())
-                .scheme("http")
+                .scheme(HttpScheme.HTTP.name())
                 .authority(client.authority)
                 .path(client.basePath.concat(request.target()));
-        request.headers().forEach(head::add);
         boolean hasBody = request.body().length > 0;
         if (hasBody) {
             head.addInt(CONTENT_LENGTH, request.body().length);
@@ -86,16 +91,16 @@ final class Http2ClientConnection extends Http2Endpoint {
             return;
         }
         stream.setProperty(callKey, call);
-        call.writtenUpTo = outflow.writtenBytes();
-        if (hasBody) {
-            startBody(call);
+        if (hasBody && !tryWriteBody(stream, request.body())) {
+            queueBody(call);
         }
+        call.writtenUpTo = outflow.writtenBytes();
         if (call.streamId >= client.lastStreamId) {
             retire();
         }
     }
 
-    private void startBody(Call call) {
+    private void queueBody(Call call) {
         byte[] body = call.request.body();
         blockedBytes += body.length;
         writeBody(call.streamId, body).addListener(_ -> {
@@ -184,7 +189,7 @@ final class Http2ClientConnection extends Http2Endpoint {
             Call call = stream.getProperty(callKey);
             if (call != null && call.status < 200) {
                 call.status = head.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
-                call.headers = Headers.copyOf(head.iterator(), head.size());
+                call.headers = Headers.copyOf(head);
             }
             if (call != null && last) {
                 answered(stream, call);

@@ -8,7 +8,6 @@ import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2ConnectionDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2ConnectionEncoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2FrameWriter;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -18,10 +17,10 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -38,16 +37,16 @@ abstract class Http2Endpoint extends Http2ConnectionHandler {
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 64 << 20;
 
-    /** Their values seldom repeat, so indexing them would only evict those that do. */
-    private static final List<String> NEVER_INDEXED = List.of(":path", "content-length", "idempotency-key", "location");
-
+    private final PackingFrameWriter frames;
     private @Nullable ChannelHandlerContext context;
 
-    Http2Endpoint(boolean server) {
-        this(newEncoder(server), server ? new Http2Settings() : new Http2Settings().pushEnabled(false));
+    Http2Endpoint(boolean server, Outflow outflow) {
+        this(server, new PackingFrameWriter(outflow));
     }
 
-    private Http2Endpoint(Http2ConnectionEncoder encoder, Http2Settings settings) {
+    private Http2Endpoint(boolean server, PackingFrameWriter frames) {
+        Http2ConnectionEncoder encoder = new DefaultHttp2ConnectionEncoder(newConnection(server), frames);
+        Http2Settings settings = server ? new Http2Settings() : new Http2Settings().pushEnabled(false);
         super(
                 new DefaultHttp2ConnectionDecoder(
                         encoder.connection(),
@@ -57,21 +56,18 @@ abstract class Http2Endpoint extends Http2ConnectionHandler {
                 settings.maxConcurrentStreams(MAX_STREAMS)
                         .initialWindowSize(STREAM_WINDOW_BYTES)
                         .maxHeaderListSize(MAX_HEAD_BYTES));
+        this.frames = frames;
         gracefulShutdownTimeoutMillis(0);
     }
 
-    private static Http2ConnectionEncoder newEncoder(boolean server) {
+    private static Http2Connection newConnection(boolean server) {
         Http2Connection connection = new DefaultHttp2Connection(server);
         connection.remote().maxActiveStreams(MAX_STREAMS);
         connection
                 .remote()
                 .flowController(
                         new DefaultHttp2RemoteFlowController(connection, new UniformStreamByteDistributor(connection)));
-        return new DefaultHttp2ConnectionEncoder(connection, new DefaultHttp2FrameWriter(Http2Endpoint::neverIndexed));
-    }
-
-    private static boolean neverIndexed(CharSequence name, CharSequence value) {
-        return NEVER_INDEXED.contains(name.toString());
+        return connection;
     }
 
     /** The channel is connected by now, so this sends the preface. */
@@ -107,6 +103,25 @@ abstract class Http2Endpoint extends Http2ConnectionHandler {
 
     final ChannelFuture writeBody(int streamId, byte[] whole) {
         return writeBody(streamId, Unpooled.wrappedBuffer(whole), true);
+    }
+
+    /** Writes a body at once, sparing it flow control's queue, if it fits one frame and both windows. */
+    final boolean tryWriteBody(Http2Stream stream, byte[] whole) {
+        Http2RemoteFlowController windows = encoder().flowController();
+        Http2Stream all = connection().connectionStream();
+        int room = Math.min(frames.maxFrameSize(), Math.min(windows.windowSize(all), windows.windowSize(stream)));
+        // A stream is writable only while the windows hold all that is queued, so this starves no queued body.
+        if (whole.length > room || !windows.isWritable(stream)) {
+            return false;
+        }
+        try {
+            windows.incrementWindowSize(all, -whole.length);
+        } catch (Http2Exception e) {
+            throw new IllegalStateException("A window can't overflow by shrinking", e);
+        }
+        frames.writeWholeBody(stream.id(), whole);
+        closeStreamLocal(stream, context().newSucceededFuture());
+        return true;
     }
 
     final void reset(int streamId) {

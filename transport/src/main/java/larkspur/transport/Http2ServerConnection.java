@@ -15,8 +15,6 @@ import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** A server's side of HTTP/2. */
@@ -24,14 +22,14 @@ import org.jspecify.annotations.Nullable;
 final class Http2ServerConnection extends Http2Endpoint implements Caller.Protocol {
     private final Caller caller;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
-    /** Those whose request has not ended, oldest first. */
-    private final SequencedSet<StreamExchange> reading = new LinkedHashSet<>();
+    /** Those whose request has not ended. */
+    private final Chain<StreamExchange> reading = new Chain<>();
 
     private @Nullable HttpRequest upgradeRequest;
 
     /** The request that asked for an upgrade, if one did, is handled once the client's settings have come. */
     Http2ServerConnection(Caller caller, @Nullable HttpRequest upgradeRequest) {
-        super(true);
+        super(true, caller.outflow);
         this.caller = caller;
         this.upgradeRequest = upgradeRequest;
         new Events().install();
@@ -52,11 +50,11 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
 
     @Override
     public void refuseRequestsOlderThan(long second) {
-        while (!reading.isEmpty() && reading.getFirst().startSecond < second) {
+        while (!reading.isEmpty() && reading.first().startSecond < second) {
             StreamExchange slow = reading.removeFirst();
             slow.stopReading(Unreadable.TOO_SLOW);
             flush(context());
-            reset(slow.streamId);
+            reset(slow.stream.id());
         }
     }
 
@@ -90,10 +88,10 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         private StreamExchange begin(Http2Stream stream, Http2Headers head, boolean last) {
             CharSequence method = head.method();
             CharSequence path = head.path();
-            StreamExchange exchange = new StreamExchange(
-                    stream, String.valueOf(method), String.valueOf(path), Headers.copyOf(head.iterator(), head.size()));
+            StreamExchange exchange =
+                    new StreamExchange(stream, String.valueOf(method), String.valueOf(path), Headers.copyOf(head));
             if (!last) {
-                reading.add(exchange);
+                reading.add(exchange.unread);
             }
             if (method == null || path == null) {
                 exchange.stopReading(Unreadable.MALFORMED);
@@ -118,25 +116,26 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         public void onStreamClosed(Http2Stream stream) {
             StreamExchange exchange = stream.getProperty(exchangeKey);
             if (exchange != null) {
-                reading.remove(exchange);
+                exchange.unread.remove();
                 exchange.abandon();
             }
         }
     }
 
     private final class StreamExchange extends ServerExchange {
-        final int streamId;
+        final Http2Stream stream;
+        final Chain.Link<StreamExchange> unread = new Chain.Link<>(this);
         private boolean refused;
 
         StreamExchange(Http2Stream stream, String method, String target, Headers headers) {
             super(caller, method, target, headers);
-            this.streamId = stream.id();
+            this.stream = stream;
             stream.setProperty(exchangeKey, this);
         }
 
         void read(ByteBuf piece, boolean last) {
             if (last) {
-                reading.remove(this);
+                unread.remove();
             }
             if (refused) {
                 return;
@@ -164,21 +163,21 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
             if (length >= 0) {
                 head.addInt(CONTENT_LENGTH, length);
             }
-            writeHead(streamId, head, body.length == 0);
-            if (body.length > 0) {
-                holdUntil(writeBody(streamId, body), body.length);
+            writeHead(stream.id(), head, body.length == 0);
+            if (body.length > 0 && !tryWriteBody(stream, body)) {
+                holdUntil(writeBody(stream.id(), body), body.length);
             }
         }
 
         @Override
         void writeStreamHead(int status, Headers headers) {
-            writeHead(streamId, head(status, headers), false);
+            writeHead(stream.id(), head(status, headers), false);
         }
 
         @Override
         void writeBatch(ByteBuf bytes, boolean last, Runnable more) {
             int size = bytes.readableBytes();
-            ChannelFuture passed = writeBody(streamId, bytes, last);
+            ChannelFuture passed = writeBody(stream.id(), bytes, last);
             holdUntil(passed, size);
             if (!last) {
                 passed.addListener(_ -> more.run());
@@ -192,9 +191,8 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         }
 
         private Http2Headers head(int status, Headers headers) {
-            Http2Headers head = new DefaultHttp2Headers(false)
-                    .status(HttpResponseStatus.valueOf(status).codeAsText());
-            headers.forEach(head::add);
+            Http2Headers head =
+                    headers.toHttp2().status(HttpResponseStatus.valueOf(status).codeAsText());
             return head.add(DATE, caller.server.date());
         }
     }

@@ -34,7 +34,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final EventLoopGroup group;
     private final EventLoop thread;
     private final Ticker ticker;
-    private final Duration flushGap;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
     private long lagNanos;
@@ -44,12 +43,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
         this(threadName, Duration.ZERO);
     }
 
-    /** Holds a connection's writes until the gap has passed since its last flush, to share packets as a proxy would. */
-    public NettyLoop(String threadName, Duration flushGap) {
+    /** Holds writes until the period has passed since the last flush, to share packets as a proxy would. */
+    public NettyLoop(String threadName, Duration tickPeriod) {
+        this(threadName, () -> tickPeriod);
+    }
+
+    public NettyLoop(String threadName, Supplier<Duration> tickPeriod) {
         group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), NioIoHandler.newFactory());
         thread = group.next();
-        ticker = new Ticker(this);
-        this.flushGap = flushGap;
+        ticker = new Ticker(this, tickPeriod);
         execute(this::probeLag);
     }
 
@@ -105,10 +107,6 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     EventLoop thread() {
         return thread;
-    }
-
-    Duration flushGap() {
-        return flushGap;
     }
 
     /** Runs the application's code, whose exceptions Netty would log and swallow. */

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
-import java.time.Duration;
 import larkspur.platform.Ticker;
 import org.jspecify.annotations.Nullable;
 
@@ -19,48 +18,39 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Outflow extends ChannelOutboundHandlerAdapter {
     private static final int PACK_BYTES = 64 << 10;
-    private static final int FIRST_PACK_BYTES = 4 << 10;
+    private static final int SMALLEST_PACK_BYTES = 4 << 10;
     private static final WriteBufferWaterMark WATER_MARKS = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
-    private final NettyLoop loop;
     private final Channel channel;
     private final ChannelHandlerContext context;
     private final Ticker.Job job;
     private @Nullable ByteBuf pack;
+    private int lastPackBytes;
     private boolean requested;
-    private long lastFlushNanos;
-    private long writtenBytes;
+    private long handedOverBytes;
     private long sentBytes;
 
     /** Installs itself. What {@code beforeFlush} writes leaves in the same flush. */
     Outflow(NettyLoop loop, Channel channel, Runnable beforeFlush) {
-        this.loop = loop;
         this.channel = channel;
         this.job = loop.ticker().job(Ticker.Phase.FLUSH, () -> {
             beforeFlush.run();
             send();
         });
-        this.lastFlushNanos = loop.nanoTime() - loop.flushGap().toNanos();
         channel.config().setWriteBufferWaterMark(WATER_MARKS);
         this.context = channel.pipeline().addFirst(this).firstContext();
     }
 
     void requestFlush() {
-        if (requested) {
-            return;
-        }
-        requested = true;
-        long waitNanos = lastFlushNanos + loop.flushGap().toNanos() - loop.nanoTime();
-        if (waitNanos > 0) {
-            loop.schedule(Duration.ofNanos(waitNanos), job::request);
-        } else {
+        if (!requested) {
+            requested = true;
             job.request();
         }
     }
 
     /** All that was ever written. */
     long writtenBytes() {
-        return writtenBytes;
+        return handedOverBytes + (pack == null ? 0 : pack.readableBytes());
     }
 
     /** How much of that the operating system has taken. */
@@ -69,7 +59,7 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
     }
 
     long unsentBytes() {
-        return writtenBytes - sentBytes;
+        return writtenBytes() - sentBytes;
     }
 
     /** Completes once all that has been written is sent. */
@@ -79,23 +69,28 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
         return context.write(Unpooled.EMPTY_BUFFER);
     }
 
+    /** The buffer that leaves next, for a small write that needs no promise. Don't keep it. */
+    ByteBuf pack() {
+        requestFlush();
+        if (pack != null && pack.readableBytes() >= PACK_BYTES) {
+            handOver();
+        }
+        if (pack == null) {
+            pack = channel.alloc().ioBuffer(Math.clamp(2L * lastPackBytes, SMALLEST_PACK_BYTES, PACK_BYTES));
+        }
+        return pack;
+    }
+
     @Override
     public void write(ChannelHandlerContext ctx, Object message, ChannelPromise promise) {
         ByteBuf bytes = (ByteBuf) message;
-        writtenBytes += bytes.readableBytes();
-        requestFlush();
         if (bytes.readableBytes() >= PACK_BYTES) {
+            requestFlush();
             handOver();
             handOver(bytes);
         } else {
-            if (pack == null) {
-                pack = ctx.alloc().ioBuffer(FIRST_PACK_BYTES);
-            }
-            pack.writeBytes(bytes);
+            pack().writeBytes(bytes);
             bytes.release();
-            if (pack.readableBytes() >= PACK_BYTES) {
-                handOver();
-            }
         }
         promise.trySuccess();
     }
@@ -128,7 +123,6 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
         // HTTP/2 keeps bodies in its flow controller until a flush passes through it.
         channel.flush();
         requested = false;
-        lastFlushNanos = loop.nanoTime();
         handOver();
         context.flush();
     }
@@ -137,12 +131,14 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
         ByteBuf full = pack;
         if (full != null) {
             pack = null;
+            lastPackBytes = full.readableBytes();
             handOver(full);
         }
     }
 
     private void handOver(ByteBuf bytes) {
         int size = bytes.readableBytes();
+        handedOverBytes += size;
         context.write(bytes).addListener(_ -> sentBytes += size);
     }
 }
