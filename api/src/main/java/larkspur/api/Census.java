@@ -1,6 +1,7 @@
 package larkspur.api;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,7 @@ final class Census {
         int next = nodes.getLast().id() + 1;
         json.writeNumberProperty("answered_by", cluster.self());
         Json.objects(json, "nodes", nodes, this::writeNode);
+        Json.object(json, "latency", reports.values(), Census::writeLatency);
         Json.text(json, "next_cursor", next < map.nodes().size() ? Integer.toString(next) : "");
         if (shardsHeard != null) {
             Json.object(json, "backlog", shardsHeard, this::writeBacklog);
@@ -113,6 +115,12 @@ final class Census {
                         "ready", up && report.getReplicasList().stream().allMatch(NodeReport.Replica::getReady));
         Json.objects(json, "replicas", report.getReplicasList(), Census::writeReplica);
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
+        Json.object(json, "latency", List.of(report), Census::writeLatency);
+    }
+
+    private static void writeLatency(JsonGenerator json, Collection<NodeReport> reports) {
+        Json.object(json, "accept", reports.stream().map(NodeReport::getAcceptLatency), RecentLatency::write);
+        Json.object(json, "read", reports.stream().map(NodeReport::getReadLatency), RecentLatency::write);
     }
 
     private static void writeReplica(JsonGenerator json, NodeReport.Replica replica) {

@@ -28,6 +28,9 @@ public interface Cluster {
     /** Asks a node about itself; empty if it doesn't answer within a second. */
     void report(int node, Consumer<Optional<NodeReport>> callback);
 
+    /** Sets what the API itself tells of this node in its reports. */
+    void addToReports(Consumer<NodeReport.Builder> part);
+
     Topology topology();
 
     /** Has the directory act on a node, which must be in the topology. */

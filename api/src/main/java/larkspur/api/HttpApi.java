@@ -2,6 +2,7 @@ package larkspur.api;
 
 import static larkspur.api.Access.ANYONE;
 import static larkspur.api.Access.EITHER_KEY;
+import static larkspur.api.Access.KEY_OR_TOKEN;
 import static larkspur.api.Access.OPERATOR;
 import static larkspur.api.Access.STOREFRONT;
 import static larkspur.api.Route.get;
@@ -11,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -29,7 +31,7 @@ public final class HttpApi implements HttpHandler {
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
-    private final Keys keys;
+    private final Guard guard;
     private final RandomGenerator random;
     private final RequestMetrics metrics;
     private final Router router;
@@ -38,13 +40,14 @@ public final class HttpApi implements HttpHandler {
     public HttpApi(
             Loop loop,
             Cluster cluster,
-            String storefrontKey,
-            String operatorKey,
+            Keys keys,
+            InstantSource clock,
             RandomGenerator random,
             PrometheusMeterRegistry registry) {
-        this.keys = new Keys(storefrontKey, operatorKey);
+        this.guard = new Guard(keys, clock);
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
+        cluster.addToReports(metrics::report);
 
         Shards shards = new Shards(loop, cluster);
         OrderEndpoints orders = new OrderEndpoints(shards);
@@ -53,9 +56,9 @@ public final class HttpApi implements HttpHandler {
         NodeEndpoints fleet = new NodeEndpoints(cluster);
         HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
         List<Route> routes = new ArrayList<>(List.of(
-                get("/v1/customers/{customer}/orders/{id}", EITHER_KEY, orders::read, "after_version", "wait"),
+                get("/v1/customers/{customer}/orders/{id}", KEY_OR_TOKEN, orders::read, "after_version", "wait"),
                 post("/v1/customers/{customer}/orders", STOREFRONT, orders::place),
-                get("/v1/customers/{customer}/orders", EITHER_KEY, orders::list, "limit", "cursor"),
+                get("/v1/customers/{customer}/orders", KEY_OR_TOKEN, orders::list, "limit", "cursor"),
                 post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
                 post("/v1/customers/{customer}/orders/{id}/cancel", OPERATOR, orders::cancel),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
@@ -89,7 +92,7 @@ public final class HttpApi implements HttpHandler {
         Runnable work;
         try {
             Route route = call.find(router);
-            keys.check(call.headers().get("authorization"), route.access());
+            guard.check(call, route.access());
             call.readQuery(route);
             work = route.endpoint().prepare(call);
         } catch (Problem problem) {

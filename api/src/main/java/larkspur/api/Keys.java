@@ -1,53 +1,61 @@
 package larkspur.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
 
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
+/**
+ * The secrets that the API accepts. Each kind is a list, so that a new one can come in while the old one is still in use.
+ *
+ * @param token those that customers' tokens are signed with. With none, no token is accepted
+ */
+public record Keys(List<String> storefront, List<String> operator, List<String> token) {
+    /** HS256 needs 256 bits, and whoever holds a token can guess at its key at leisure. */
+    private static final int SHORTEST_TOKEN_KEY = 32;
 
-/** Checks a caller's key. */
-final class Keys {
-    private static final String SCHEME = "Bearer ";
-
-    private final byte[] storefront;
-    private final byte[] operator;
-
-    Keys(String storefront, String operator) {
-        if (storefront.isBlank() || operator.isBlank() || storefront.equals(operator)) {
-            throw new IllegalArgumentException("The storefront's key and the operator's must both be set, and differ");
-        }
-        this.storefront = storefront.getBytes(UTF_8);
-        this.operator = operator.getBytes(UTF_8);
+    public Keys {
+        storefront = checked("--storefront-key", storefront);
+        operator = checked("--operator-key", operator);
+        token = checked("--token-key", token);
+        require(!storefront.isEmpty() && !operator.isEmpty(), "--storefront-key and --operator-key must both be set");
+        require(
+                token.stream().allMatch(key -> key.length() >= SHORTEST_TOKEN_KEY),
+                "--token-key must have at least " + SHORTEST_TOKEN_KEY
+                        + " characters; `openssl rand -hex 24` makes one");
+        List<String> all =
+                Stream.of(storefront, operator, token).flatMap(List::stream).toList();
+        require(
+                new HashSet<>(all).size() == all.size(),
+                "--storefront-key, --operator-key and --token-key must differ, since each grants other rights");
     }
 
-    void check(@Nullable String authorization, Access access) {
-        if (access == Access.ANYONE) {
-            return;
-        }
-        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
-            throw unauthorized("Send a key as Authorization: Bearer KEY.", "");
-        }
-        byte[] given = authorization.substring(SCHEME.length()).trim().getBytes(ISO_8859_1);
-        // The time that isEqual takes depends only on the length of its first argument.
-        boolean isStorefront = MessageDigest.isEqual(given, storefront);
-        boolean isOperator = MessageDigest.isEqual(given, operator);
-        if (!isStorefront && !isOperator) {
-            throw unauthorized("The key in Authorization is not one of this cluster's.", ", error=\"invalid_token\"");
-        }
-        if (access == Access.STOREFRONT && !isStorefront) {
-            throw new Problem(403, "forbidden", "This needs the storefront's key, not the operator's.")
-                    .in("Authorization");
-        }
-        if (access == Access.OPERATOR && !isOperator) {
-            throw new Problem(403, "forbidden", "This needs the operator's key, not the storefront's.")
-                    .in("Authorization");
-        }
+    /** One key for each role, and no tokens. */
+    public static Keys of(String storefront, String operator) {
+        return new Keys(List.of(storefront), List.of(operator), List.of());
     }
 
-    private static Problem unauthorized(String detail, String error) {
-        return new Problem(401, "unauthorized", detail)
-                .in("Authorization")
-                .with("www-authenticate", "Bearer realm=\"larkspur\"" + error);
+    public boolean contains(String secret) {
+        return storefront.contains(secret) || operator.contains(secret) || token.contains(secret);
+    }
+
+    /** Only counts, so that it can be logged. */
+    @Override
+    public String toString() {
+        return "%d storefront, %d operator and %d token keys"
+                .formatted(storefront.size(), operator.size(), token.size());
+    }
+
+    /** A key travels in a header, where anything but visible ASCII would arrive changed. */
+    private static List<String> checked(String option, List<String> keys) {
+        require(
+                keys.stream().allMatch(key -> key.matches("\\p{Graph}+")),
+                option + " must be visible ASCII characters, without spaces, and with a comma between two keys");
+        return keys.stream().distinct().toList();
+    }
+
+    private static void require(boolean condition, String message) {
+        if (!condition) {
+            throw new IllegalArgumentException(message);
+        }
     }
 }

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.LongStream;
+import larkspur.api.v1.NodeReport;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpResponse;
 
@@ -23,6 +24,8 @@ final class RequestMetrics {
     private final Loop loop;
     private final PrometheusMeterRegistry registry;
     private final Map<Series, Timer> timers = new HashMap<>();
+    private final RecentLatency accepts = new RecentLatency();
+    private final RecentLatency reads = new RecentLatency();
 
     private record Series(String route, int status) {}
 
@@ -37,7 +40,17 @@ final class RequestMetrics {
 
     /** The route is a method, a space and a template. */
     void record(String route, int status, long startNanos) {
-        timers.computeIfAbsent(new Series(route, status), this::register).record(nowNanos() - startNanos, NANOSECONDS);
+        long now = nowNanos();
+        timers.computeIfAbsent(new Series(route, status), this::register).record(now - startNanos, NANOSECONDS);
+        if (status == 202 && route.equals("POST /v1/customers/{customer}/orders")) {
+            accepts.record(startNanos, now);
+        } else if (status == 200 && route.equals("GET /v1/customers/{customer}/orders/{id}")) {
+            reads.record(startNanos, now);
+        }
+    }
+
+    void report(NodeReport.Builder report) {
+        report.setAcceptLatency(accepts.encode(nowNanos())).setReadLatency(reads.encode(nowNanos()));
     }
 
     HttpResponse scrape() {

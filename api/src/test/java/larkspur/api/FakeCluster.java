@@ -43,6 +43,7 @@ final class FakeCluster implements Cluster {
     int mostInFlight;
 
     private final Loop loop;
+    private Consumer<NodeReport.Builder> addition = _ -> {};
     private int inFlight;
 
     FakeCluster(Loop loop) {
@@ -118,8 +119,17 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public void addToReports(Consumer<NodeReport.Builder> part) {
+        addition = part;
+    }
+
+    @Override
     public void report(int node, Consumer<Optional<NodeReport>> callback) {
-        Optional<NodeReport> report = Optional.ofNullable(reports.get(node));
+        Optional<NodeReport> report = Optional.ofNullable(reports.get(node)).map(known -> {
+            NodeReport.Builder whole = known.toBuilder();
+            addition.accept(whole);
+            return whole.build();
+        });
         loop.schedule(report.isPresent() ? Duration.ZERO : Duration.ofSeconds(1), () -> callback.accept(report));
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -24,6 +26,8 @@ final class Rig {
     static final Headers STOREFRONT = Headers.of("authorization", "Bearer shop-key");
     static final Headers OPERATOR = Headers.of("authorization", "Bearer ops-key");
     static final Headers PLACING = STOREFRONT.with("idempotency-key", "k1").with("content-type", "application/json");
+    static final List<String> TOKEN_KEYS = List.of("a".repeat(64), "b".repeat(32));
+    static final Instant NOW = Instant.parse("2027-01-05T09:30:00Z");
     static final String ORDERS = "/v1/customers/alice/orders";
     static final String ORDER = """
             {"lines": [{"sku": "TEAPOT-1", "quantity": 2, "unit_price": 1999}], "currency": "USD", "payment_token": "tok_123",
@@ -38,8 +42,8 @@ final class Rig {
         return new HttpApi(
                 loop,
                 cluster,
-                "shop-key",
-                "ops-key",
+                new Keys(List.of("shop-key", "next-shop-key"), List.of("ops-key", "next-ops-key"), TOKEN_KEYS),
+                InstantSource.fixed(NOW),
                 new SplittableRandom(1),
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
     }

@@ -37,6 +37,9 @@ class RoutesTest {
                 assertThat(call(route, Rig.OPERATOR).status())
                         .as(route.name())
                         .isEqualTo(roles.contains("operator") ? 400 : 403);
+                assertThat(call(route, TokensTest.bearerFor("x")).status())
+                        .as(route.name())
+                        .isEqualTo(roles.contains("customer") ? 400 : 403);
             }
         }
         assertThat(rig.cluster.asked).isEmpty();

@@ -73,7 +73,7 @@ class NodeOptionsTest {
     void secretsAreKeptAsTypedAndNeverShown() throws IOException {
         NodeSettings settings = settings(FILE, Map.of());
 
-        assertThat(settings.cluster().storefrontKey()).isEqualTo("shop-${user.home}$$");
+        assertThat(settings.cluster().keys().storefront()).containsExactly("shop-${user.home}$$");
         assertThat(settings.toString()).doesNotContain("shop-", "secret");
     }
 
@@ -124,6 +124,17 @@ class NodeOptionsTest {
         assertThatThrownBy(() -> settings(FILE + line, Map.of()))
                 .isInstanceOf(ParameterException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void commasSeparateKeysButSpacesAloneDoNot() throws IOException {
+        assertThat(settings(FILE, Map.of("LARKSPUR_OPERATOR_KEY", "old, new"))
+                        .cluster()
+                        .keys()
+                        .operator())
+                .containsExactly("old", "new");
+        assertThatThrownBy(() -> settings(FILE, Map.of("LARKSPUR_OPERATOR_KEY", "a long phrase")))
+                .hasMessageContaining("--operator-key must be visible ASCII");
     }
 
     @Test

@@ -98,7 +98,8 @@ public final class ClusterOptions {
     }
 
     private String key(@Nullable String flag, String field, String variable) {
-        String key = setting(flag, field, variable);
+        // A file shared with nodes lists several while one is being replaced.
+        String key = setting(flag, field, variable).split(",", 2)[0].strip();
         if (!key.matches("[!-~]+")) {
             throw refusal("The " + field.replace('_', ' ') + " holds a space or a character that no key has");
         }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.api.Keys;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
 import larkspur.platform.Buckets;
@@ -32,8 +33,7 @@ public record ClusterSettings(
         Map<String, List<Integer>> serviceNodes,
         List<URI> paymentUrls,
         List<URI> warehouseUrls,
-        String storefrontKey,
-        String operatorKey,
+        Keys keys,
         long backlogLimit,
         Duration retryBudget,
         Duration keyWindow,
@@ -69,8 +69,6 @@ public record ClusterSettings(
         }
         requireRegions("--payment-url", paymentUrls);
         requireRegions("--warehouse-url", warehouseUrls);
-        Checks.requireSecret("--storefront-key", storefrontKey);
-        Checks.requireSecret("--operator-key", operatorKey);
         require(backlogLimit >= shards, "--backlog-limit must be at least %d, one order for each shard", shards);
         require(retryBudget.isPositive(), "--retry-budget must be more than zero");
         require(keyWindow.isPositive(), "--key-window must be more than zero");

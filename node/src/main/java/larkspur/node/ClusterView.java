@@ -62,6 +62,11 @@ record ClusterView(
     }
 
     @Override
+    public void addToReports(Consumer<NodeReport.Builder> part) {
+        reports.add(part);
+    }
+
+    @Override
     public Topology topology() {
         return topologies.current();
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import larkspur.api.Keys;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Welcome;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Spec;
 public final class NodeCommand implements Callable<Integer> {
     /** Commas or spaces separate the items of a list. */
     private static final String LIST = "[,\\s]+";
+
+    /** Not a space alone, which would turn a passphrase into several short keys. */
+    private static final String COMMA = "\\s*,\\s*";
 
     private static final Pattern PLACEMENT = Pattern.compile("(\\w+)=(\\d{1,9}(?:\\+\\d{1,9})*)");
 
@@ -135,19 +139,37 @@ public final class NodeCommand implements Callable<Integer> {
     @Nullable
     List<URI> warehouseUrls;
 
-    @Option(names = "--storefront-key", paramLabel = "KEY", description = "Places and reads orders.")
+    @Option(
+            names = "--storefront-key",
+            split = COMMA,
+            splitSynopsisLabel = ",",
+            paramLabel = "KEY",
+            description = "Places and reads orders. While a key is being replaced, give both.")
     @Nullable
-    String storefrontKey;
+    List<String> storefrontKeys;
 
-    @Option(names = "--operator-key", paramLabel = "KEY", description = "Reads, replays and cancels.")
+    @Option(
+            names = "--operator-key",
+            split = COMMA,
+            splitSynopsisLabel = ",",
+            paramLabel = "KEY",
+            description = "Reads, replays and cancels.")
     @Nullable
-    String operatorKey;
+    List<String> operatorKeys;
+
+    @Option(
+            names = "--token-key",
+            split = COMMA,
+            splitSynopsisLabel = ",",
+            paramLabel = "KEY",
+            description = "What the storefront signs customers' tokens with (default: no token is accepted).")
+    List<String> tokenKeys = List.of();
 
     @Option(
             names = "--cluster-secret",
             required = true,
             paramLabel = "KEY",
-            description = "Admits nodes to each other. Give the three secrets in the environment or in --config:"
+            description = "Admits nodes to each other. Give the secrets in the environment or in --config:"
                     + " other users can read a command line.")
     String clusterSecret;
 
@@ -229,8 +251,10 @@ public final class NodeCommand implements Callable<Integer> {
                     placements(),
                     needed("--payment-url", paymentUrls),
                     needed("--warehouse-url", warehouseUrls),
-                    needed("--storefront-key", storefrontKey),
-                    needed("--operator-key", operatorKey),
+                    new Keys(
+                            needed("--storefront-key", storefrontKeys),
+                            needed("--operator-key", operatorKeys),
+                            tokenKeys),
                     backlogLimit,
                     retryBudget,
                     keyWindow,

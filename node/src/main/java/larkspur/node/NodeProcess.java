@@ -105,8 +105,8 @@ final class NodeProcess {
                         new HttpApi(
                                 loop,
                                 node.cluster(),
-                                settings.cluster().storefrontKey(),
-                                settings.cluster().operatorKey(),
+                                settings.cluster().keys(),
+                                InstantSource.system(),
                                 random,
                                 registry)));
         return stores;

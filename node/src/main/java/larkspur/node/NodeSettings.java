@@ -4,8 +4,6 @@ import static larkspur.node.Checks.require;
 
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import larkspur.directory.v1.Profile;
@@ -33,8 +31,8 @@ public record NodeSettings(
         require(!listen.isBlank(), "--listen must name an address, such as 127.0.0.1 or 0.0.0.0");
         Checks.requireSecret("--cluster-secret", clusterSecret);
         require(
-                new HashSet<>(List.of(cluster.storefrontKey(), cluster.operatorKey(), clusterSecret)).size() == 3,
-                "--storefront-key, --operator-key and --cluster-secret must differ, since each grants other rights");
+                !cluster.keys().contains(clusterSecret),
+                "--cluster-secret and the keys must differ, since each grants other rights");
     }
 
     /** The profile of one of the nodes that the cluster is created with. */

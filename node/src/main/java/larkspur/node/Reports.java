@@ -22,12 +22,17 @@ final class Reports {
     private final Stores stores;
     private final Map<String, Gate> gates;
     private final Map<Long, Consumer<Optional<NodeReport>>> asked = new HashMap<>();
+    private Consumer<NodeReport.Builder> addition = _ -> {};
 
     Reports(Surroundings world, Stores stores, Map<String, Gate> gates) {
         this.world = world;
         this.stores = stores;
         this.gates = new TreeMap<>(gates);
         world.network().listen(Topic.NODE, (from, bytes) -> receive(from, NodeMessage.parseFrom(bytes)));
+    }
+
+    void add(Consumer<NodeReport.Builder> part) {
+        addition = part;
     }
 
     void ask(int node, Consumer<Optional<NodeReport>> callback) {
@@ -86,6 +91,7 @@ final class Reports {
                 entry.setCallsPerSecond(status.callsPerSecond());
             }
         });
+        addition.accept(report);
         return report.build();
     }
 }

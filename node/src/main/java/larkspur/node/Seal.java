@@ -23,7 +23,7 @@ record Seal(String secret, String purpose) {
     }
 
     static Seal ofWelcomes(String secret) {
-        return new Seal(secret, "larkspur welcome 1");
+        return new Seal(secret, "larkspur welcome 2");
     }
 
     byte[] close(byte[] plain) {

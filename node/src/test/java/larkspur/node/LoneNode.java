@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import larkspur.api.Cluster;
+import larkspur.api.Keys;
 import larkspur.directory.Directory;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -145,8 +146,7 @@ final class LoneNode {
                 Map.of(),
                 List.of(nowhere),
                 List.of(nowhere),
-                "storefront",
-                "operator",
+                Keys.of("storefront", "operator"),
                 BACKLOG_LIMIT,
                 RETRY_BUDGET,
                 KEY_WINDOW,

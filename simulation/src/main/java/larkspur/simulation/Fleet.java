@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.HttpApi;
+import larkspur.api.Keys;
 import larkspur.load.history.Micros;
 import larkspur.node.ClusterSettings;
 import larkspur.node.Node;
@@ -167,8 +168,8 @@ final class Fleet {
         HttpApi api = new HttpApi(
                 loop,
                 view,
-                STOREFRONT_KEY,
-                OPERATOR_KEY,
+                Keys.of(STOREFRONT_KEY, OPERATOR_KEY),
+                clock,
                 random,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         host.server = new Wire.Server(loop, api, process::isAlive);
@@ -198,8 +199,7 @@ final class Fleet {
                 plan.serviceNodes(),
                 List.of(URI.create("http://payment.invalid")),
                 List.of(URI.create("http://warehouse.invalid")),
-                STOREFRONT_KEY,
-                OPERATOR_KEY,
+                Keys.of(STOREFRONT_KEY, OPERATOR_KEY),
                 plan.backlogLimit(),
                 plan.retryBudget(),
                 keyWindow,

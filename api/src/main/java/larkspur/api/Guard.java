@@ -1,0 +1,78 @@
+package larkspur.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.security.MessageDigest;
+import java.time.InstantSource;
+import java.util.List;
+
+/** Lets a request through to its route if its key or token allows that. */
+final class Guard {
+    private static final String SCHEME = "Bearer ";
+
+    private final byte[][] storefront;
+    private final byte[][] operator;
+    private final Tokens tokens;
+
+    Guard(Keys keys, InstantSource clock) {
+        storefront = bytes(keys.storefront());
+        operator = bytes(keys.operator());
+        tokens = new Tokens(keys.token(), clock);
+    }
+
+    void check(Call call, Access access) {
+        if (access == Access.ANYONE) {
+            return;
+        }
+        String authorization = call.headers().get("authorization");
+        if (authorization == null || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw unauthorized("unauthorized", "Send a key as Authorization: Bearer KEY.", "");
+        }
+        String credential = authorization.substring(SCHEME.length()).trim();
+        byte[] given = credential.getBytes(ISO_8859_1);
+        // The storefront comes first, since it sends nearly every request. The time tells a caller only its own role.
+        if (isAmong(given, storefront)) {
+            if (access == Access.OPERATOR) {
+                throw forbidden("This needs the operator's key, not the storefront's.");
+            }
+        } else if (isAmong(given, operator)) {
+            if (access == Access.STOREFRONT) {
+                throw forbidden("This needs the storefront's key, not the operator's.");
+            }
+        } else if (Tokens.resembles(credential)) {
+            String customer = tokens.customerOf(credential);
+            if (access != Access.KEY_OR_TOKEN || !customer.equals(call.customer())) {
+                throw forbidden("A customer's token only reads that customer's orders.");
+            }
+        } else {
+            throw rejected("unauthorized", "The key in Authorization is not one of this cluster's.");
+        }
+    }
+
+    static Problem rejected(String code, String detail) {
+        return unauthorized(code, detail, ", error=\"invalid_token\"");
+    }
+
+    /** The time that isEqual takes depends only on the length of its first argument. */
+    private static boolean isAmong(byte[] given, byte[][] keys) {
+        boolean found = false;
+        for (byte[] key : keys) {
+            found |= MessageDigest.isEqual(given, key);
+        }
+        return found;
+    }
+
+    private static byte[][] bytes(List<String> keys) {
+        return keys.stream().map(key -> key.getBytes(ISO_8859_1)).toArray(byte[][]::new);
+    }
+
+    private static Problem unauthorized(String code, String detail, String error) {
+        return new Problem(401, code, detail)
+                .in("Authorization")
+                .with("www-authenticate", "Bearer realm=\"larkspur\"" + error);
+    }
+
+    private static Problem forbidden(String detail) {
+        return new Problem(403, "forbidden", detail).in("Authorization");
+    }
+}
