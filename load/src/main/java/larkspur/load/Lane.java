@@ -14,7 +14,7 @@ import larkspur.transport.NettyLoop;
  */
 record Lane(Part customers, NettyLoop loop, Router router) {
     /** Keeps a thread about half busy. */
-    private static final int REQUESTS_A_SECOND = 25_000;
+    private static final int REQUESTS_A_SECOND = 20_000;
 
     static Lane open(Part customers, Target target) {
         NettyLoop loop = new NettyLoop("load-" + customers.number());

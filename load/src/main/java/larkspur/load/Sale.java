@@ -120,6 +120,7 @@ record Sale(
                         () -> attempt(() -> {
                             Progress progress = measures.collect(settling.get());
                             history.flush();
+                            settlement.flush();
                             listener.accept(progress);
                         }),
                         start + SECOND_MICROS - clock.micros(),

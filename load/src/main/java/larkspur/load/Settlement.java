@@ -49,6 +49,11 @@ final class Settlement implements Closeable {
         }
     }
 
+    /** Spares the lanes from doing it when the buffer fills. */
+    void flush() throws IOException {
+        open.flush();
+    }
+
     /**
      * The timeout ends the waiting. Each open order is still read once after it, for as long as the cluster answers.
      *

@@ -33,6 +33,9 @@ public record Summary(
         List<Slow> slowest,
         Setup run) {
 
+    /** Half of the tightest limit that a sale is judged by. */
+    private static final double TELLING_LAG_MILLIS = 25;
+
     /** One kind of latency in full. */
     public record Latency(
             long count,
@@ -80,6 +83,11 @@ public record Summary(
         }
         if (settleOverheadMissed > 0) {
             err.printf("The ledgers of %,d sampled orders could not be read.%n", settleOverheadMissed);
+        }
+        Latency lag = latency.get(Tally.Kind.SEND_LAG.word());
+        if (lag != null && lag.p99Ms() != null && lag.p99Ms() > TELLING_LAG_MILLIS) {
+            err.println("The load itself sent late (p99 " + lag.p99Ms()
+                    + " ms), and that is in every latency. It needs more CPU.");
         }
         out.println(toJson());
         return failure == null ? 0 : 1;
