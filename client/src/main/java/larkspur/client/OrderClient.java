@@ -26,6 +26,9 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class OrderClient implements AutoCloseable {
     private static final Duration LONGEST_POLL = Duration.ofSeconds(20);
+    /** A request leaves at once unless another just has. Then it waits for company, which saves the node packets. */
+    private static final Duration WRITE_GAP = Duration.ofMillis(1);
+
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
@@ -47,7 +50,7 @@ public final class OrderClient implements AutoCloseable {
     /** Takes the URLs of some nodes, of which one must be up. It learns the others from that one. */
     public static OrderClient connect(List<URI> nodes, String storefrontKey) {
         ApiRequests requests = new ApiRequests(storefrontKey);
-        NettyLoop loop = new NettyLoop("larkspur-client");
+        NettyLoop loop = new NettyLoop("larkspur-client", WRITE_GAP);
         try {
             return new OrderClient(loop, requests, Router.connect(loop, nodes, requests));
         } catch (RuntimeException e) {

@@ -14,7 +14,8 @@ import larkspur.transport.NettyLoop;
 
 /** For all but shopping: a loop with a connection to each server that it has called. Any thread may use it. */
 final class Client implements AutoCloseable {
-    final NettyLoop loop = new NettyLoop("load-control");
+    /** Nothing here is timed, so it can spare the simulators packets. */
+    final NettyLoop loop = new NettyLoop("load-control", Duration.ofMillis(20));
 
     private final Map<String, Http2Client> connections = new ConcurrentHashMap<>();
 
