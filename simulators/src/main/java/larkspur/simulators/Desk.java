@@ -26,6 +26,7 @@ final class Desk {
     private static final int MOST_CALLS_HELD = 300_000;
 
     private static final long MOST_BYTES_HELD = 256L << 20;
+    private static final Duration TOLERATED_DELAY = Duration.ofMillis(20);
     private static final Duration LATE_AT_THE_LATEST = Duration.ofSeconds(30);
     private static final double LONGEST_LATENESS_S = 2;
 
@@ -208,7 +209,7 @@ final class Desk {
                 answer == null ? null : answerAt,
                 request.contents()));
         long answerNanos = loop.nanoTime() + Duration.between(now, answerAt).toNanos();
-        books.afterWritten(() -> alarms.at(answerNanos, () -> finish(call, claim, answer)));
+        books.afterWritten(() -> alarms.at(answerNanos, () -> finish(call, claim, answer, answerNanos)));
     }
 
     private @Nullable HttpResponse answer(Call call, Outcome heard) {
@@ -220,13 +221,16 @@ final class Desk {
         return Answers.of(heard);
     }
 
-    private void finish(Call call, @Nullable Claim claim, @Nullable HttpResponse answer) {
+    private void finish(Call call, @Nullable Claim claim, @Nullable HttpResponse answer, long dueNanos) {
         callsHeld--;
         bytesHeld -= call.request.bodyBytes();
         if (claim != null) {
             claim.letGo();
         }
         if (answer != null) {
+            if (loop.nanoTime() - dueNanos > TOLERATED_DELAY.toNanos()) {
+                books.stats().lateAnswers++;
+            }
             call.exchange.respond(answer);
         } else if (call.suffers(Fault.RESET)) {
             call.exchange.closeConnection();

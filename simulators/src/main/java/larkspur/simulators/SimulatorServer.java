@@ -19,7 +19,7 @@ public final class SimulatorServer implements AutoCloseable {
     private static final int MOST_BODY_BYTES = 512 * 1024;
 
     /** Answers that fall due within this time share a packet, which saves the pipeline more than it saves us. */
-    private static final Duration FLUSH_GAP = Duration.ofMillis(2);
+    private static final Duration FLUSH_GAP = Duration.ofMillis(5);
 
     private final List<NettyLoop> loops;
     private final RocksStore store;

@@ -15,6 +15,10 @@ final class Stats {
     @JsonProperty
     long collapses;
 
+    /** Answers that this process, short of CPU or disk, sent well after the ledger says. The wait looks like the caller's. */
+    @JsonProperty
+    long lateAnswers;
+
     @JsonProperty
     final Map<Operation, Long> operations = new EnumMap<>(Operation.class);
 

@@ -53,7 +53,7 @@ class LedgerTest {
         payment.capture("c", "a");
         payment.restart();
         assertThat(payment.get("/sim/stats").body()).isEqualTo(Rig.json("""
-                {'calls':4,'executed':{'authorize':1,'capture':0,'void':0},'collapses':0,
+                {'calls':4,'executed':{'authorize':1,'capture':0,'void':0},'collapses':0,'late_answers':0,
                  'operations':{'authorize':2,'capture':1},'results':{'authorized':2,'refused':1}}"""));
     }
 
@@ -68,6 +68,9 @@ class LedgerTest {
         assertThat(calls).extracting(Rig.Sent::status).containsExactly(200, null, null);
         store.unconfirmed.remove().run();
         assertThat(calls.getLast().verdicts()).containsExactly("a authorized", "c captured");
+        Rig.Sent stats = rig.get("/sim/stats");
+        store.unconfirmed.remove().run();
+        assertThat(stats.body().get("late_answers").asInt()).isEqualTo(3);
     }
 
     @Test
