@@ -20,6 +20,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;
+import larkspur.verify.checks.Promise;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
@@ -152,6 +153,18 @@ class LegalOdditiesTest {
                                 .end(rejected("out_of_stock"))),
                 holds("sold to the last unit", three().stocked(1, 6)),
                 holds("restocked", three().stocked(1, 2).stocked(900, 4)));
+    }
+
+    @Test
+    void aRefusalMayBeAsOldAsItsRequest() {
+        Story story = happy().read(500, confirmed())
+                .next("k2", "o2")
+                .answer(20_000, 503, "backlog_full")
+                .limited(1, 1);
+        assertThat(story.findings().broken()).containsExactly(Promise.P8);
+        story.history.add(
+                story.history.removeLast().toBuilder().setSentMicros(100_000).build());
+        assertThat(story.findings().broken()).isEmpty();
     }
 
     @Test

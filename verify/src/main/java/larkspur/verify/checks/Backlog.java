@@ -2,6 +2,7 @@ package larkspur.verify.checks;
 
 import static larkspur.verify.checks.Promise.P8;
 
+import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,7 +21,9 @@ final class Backlog {
     private static final long SECOND_MICROS = 1_000_000;
 
     private final NavigableMap<Long, Long> changeBySecond = new TreeMap<>();
-    private final NavigableMap<Long, Long> refusalsBySecond = new TreeMap<>();
+    /** Counts by the second in which they were sent, and then answered. Each was decided at some time in between. */
+    private final Map<Long, Map<Long, Long>> refusals = new TreeMap<>();
+
     private long orders;
 
     void check(CustomerEvidence customer, Terms terms, Findings findings) {
@@ -31,7 +34,7 @@ final class Backlog {
             findings.count(P8, intent.tries().size());
             for (Exchange each : intent.tries()) {
                 if (each.getProblem().equals("backlog_full")) {
-                    refusalsBySecond.merge(each.getAnsweredMicros() / SECOND_MICROS, 1L, Long::sum);
+                    countRefusals(each.getSentMicros() / SECOND_MICROS, each.getAnsweredMicros() / SECOND_MICROS, 1);
                 }
             }
         }
@@ -55,7 +58,8 @@ final class Backlog {
     void add(Backlog other) {
         orders += other.orders;
         other.changeBySecond.forEach((second, change) -> changeBySecond.merge(second, change, Long::sum));
-        other.refusalsBySecond.forEach((second, count) -> refusalsBySecond.merge(second, count, Long::sum));
+        other.refusals.forEach(
+                (sent, counts) -> counts.forEach((answered, count) -> countRefusals(sent, answered, count)));
     }
 
     void conclude(Terms.@Nullable BacklogLimit stated, Findings findings) {
@@ -65,24 +69,27 @@ final class Backlog {
         long limit = stated.orders();
         // Orders that the evidence doesn't have may have been open all along.
         long ceiling = Math.max(0, stated.everAccepted() - orders);
-        long summedThrough = Long.MIN_VALUE;
-        for (Map.Entry<Long, Long> refusals : refusalsBySecond.entrySet()) {
-            for (long change : changeBySecond
-                    .subMap(summedThrough, false, refusals.getKey(), true)
-                    .values()) {
-                ceiling += change;
-            }
-            summedThrough = refusals.getKey();
-            if (ceiling < 0.9 * limit) {
+        NavigableMap<Long, Long> ceilingFrom = new TreeMap<>(Map.of(Long.MIN_VALUE, ceiling));
+        for (Map.Entry<Long, Long> change : changeBySecond.entrySet()) {
+            ceiling += change.getValue();
+            ceilingFrom.put(change.getKey(), ceiling);
+        }
+        refusals.forEach((sent, counts) -> counts.forEach((answered, count) -> {
+            long highest = Collections.max(ceilingFrom
+                    .subMap(ceilingFrom.floorKey(sent), true, answered, true)
+                    .values());
+            if (highest < 0.9 * limit) {
                 findings.flag(
                         P8,
                         "%d orders were told backlog_full at %s, when at most %d of the limit of %d were unsettled"
-                                .formatted(
-                                        refusals.getValue(),
-                                        Words.time(summedThrough * SECOND_MICROS),
-                                        ceiling,
-                                        limit));
+                                .formatted(count, Words.time(answered * SECOND_MICROS), highest, limit));
             }
-        }
+        }));
+    }
+
+    private void countRefusals(long sentSecond, long answeredSecond, long count) {
+        // A clock that was stepped back can put an answer before its request.
+        refusals.computeIfAbsent(Math.min(sentSecond, answeredSecond), _ -> new TreeMap<>())
+                .merge(answeredSecond, count, Long::sum);
     }
 }
