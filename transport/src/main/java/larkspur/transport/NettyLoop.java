@@ -27,6 +27,10 @@ import org.slf4j.LoggerFactory;
 public final class NettyLoop implements Loop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyLoop.class);
     private static final Duration LAG_PROBE_PERIOD = Duration.ofMillis(20);
+    /** While timers are on time. Waking up is most of what an idle node does. */
+    private static final Duration CALM_PROBE_PERIOD = Duration.ofMillis(100);
+
+    private static final Duration CALM_LAG = Duration.ofMillis(2);
     private static final Duration TASK_SLICE = Duration.ofMillis(1);
     private static final int LAG_SMOOTHING = 8;
     private static final int EXIT_INTERNAL_ERROR = 70;
@@ -148,8 +152,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     private void probeLag() {
-        long due = nanoTime() + LAG_PROBE_PERIOD.toNanos();
-        schedule(LAG_PROBE_PERIOD, () -> {
+        Duration period = lagNanos < CALM_LAG.toNanos() ? CALM_PROBE_PERIOD : LAG_PROBE_PERIOD;
+        long due = nanoTime() + period.toNanos();
+        schedule(period, () -> {
             lagNanos += (Math.max(0, nanoTime() - due) - lagNanos) / LAG_SMOOTHING;
             probeLag();
         });
