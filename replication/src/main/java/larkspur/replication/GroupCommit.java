@@ -20,41 +20,58 @@ final class GroupCommit {
 
     private final Network network;
     private final SharedLog log;
-    private final Ticker.Job job;
+    private final Ticker ticker;
+    private final Ticker.Job sealing;
+    private final Ticker.Job committing;
+    private final Ticker.Job applying;
     private final List<Held> held = new ArrayList<>();
     private final Set<Replica> touched = new LinkedHashSet<>();
-    private boolean sealing;
+    private List<Replica> sealed = List.of();
 
     GroupCommit(Ticker ticker, Network network, SharedLog log) {
         this.network = network;
         this.log = log;
-        this.job = ticker.job(Ticker.Phase.COMMIT, this::commit);
+        this.ticker = ticker;
+        this.sealing = ticker.job(Ticker.Phase.SEAL, this::seal);
+        this.committing = ticker.job(Ticker.Phase.COMMIT, this::commit);
+        this.applying = ticker.job(Ticker.Phase.APPLY, this::apply);
     }
 
     void send(int node, String store, Envelope.Builder message) {
         held.add(new Held(node, message.setVersion(WIRE_VERSION).setStore(store).build()));
-        if (!sealing) {
-            job.request();
-        }
+        committing.request();
     }
 
-    /** Has the replica seal before the next sync, and apply after it. */
+    /** Has the replica seal in the next tick, and apply after that tick's sync. */
     void include(Replica replica) {
         touched.add(replica);
-        job.request();
+        sealing.request();
+    }
+
+    /** Lets an acknowledgement, or the answers that one has released, leave without waiting for a tick. */
+    void hurry() {
+        ticker.hurry();
+    }
+
+    private void seal() {
+        sealed = List.copyOf(touched);
+        touched.clear();
+        sealed.forEach(Replica::seal);
+        committing.request();
+        applying.request();
     }
 
     private void commit() {
-        List<Replica> replicas = List.copyOf(touched);
-        touched.clear();
-        sealing = true;
-        replicas.forEach(Replica::seal);
-        sealing = false;
         log.sync();
         for (Held next : held) {
             network.send(next.node, Network.Topic.REPLICATION, next.message);
         }
         held.clear();
-        replicas.forEach(Replica::advance);
+    }
+
+    private void apply() {
+        sealed.forEach(Replica::advance);
+        // A lone replica has just committed.
+        hurry();
     }
 }

@@ -141,6 +141,7 @@ public final class RaftStores implements Stores {
             }
             return;
         }
+        host.commit.hurry();
         switch (message.getBodyCase()) {
             case RAFT -> replica.receive(from, message.getRaft());
             case ASK -> replica.receive(from, message.getAsk());
