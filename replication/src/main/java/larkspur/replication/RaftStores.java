@@ -47,6 +47,7 @@ public final class RaftStores implements Stores {
     /** Recovers the log, which blocks. */
     public RaftStores(Machine machine, Limits limits) {
         host = new Host(machine, limits, recoverLog(machine, limits));
+        StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
         unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
         fetcher = new SnapshotFetcher(host);
         sender = new SnapshotSender(host);

@@ -2,6 +2,7 @@ package larkspur.storage;
 
 import java.util.List;
 import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -79,6 +80,24 @@ public final class StoreFolder {
     /** The stores that have a folder. */
     public static List<String> stores(Disk disk) {
         return disk.list(STORES);
+    }
+
+    /** Damage seldom comes alone, and each find at run time stops the node. So a start after one reads all stores through. */
+    public static void inspectAfterDamage(Disk disk, Database.Engine engine) {
+        List<StoreFolder> folders = stores(disk).stream()
+                .map(store -> new StoreFolder(disk, engine, store))
+                .toList();
+        if (folders.stream().anyMatch(folder -> folder.has(DAMAGED))) {
+            folders.forEach(StoreFolder::inspect);
+        }
+    }
+
+    private void inspect() {
+        try {
+            engine.verify(path(ROWS), this::markDamaged);
+        } catch (StorageFailure failure) {
+            LOG.warn("{}", failure.getMessage());
+        }
     }
 
     /** Checks an outgoing snapshot, so that damage does not spread to a healthy node. */
