@@ -67,11 +67,11 @@ final class Commands {
         for (Berth berth : atlas.berths()) {
             if (state == Seat.State.DRAINING && !canSpare(atlas, berth, node)) {
                 return new Refused(
-                        "Without node %d there are too few active nodes for the %d copies of %s. Add a node first."
-                                .formatted(node, berth.getTargetCount(), Berths.idOf(berth)));
+                        "Without node %d there are too few active nodes for the copies of %s. Add a node first."
+                                .formatted(node, Berths.idOf(berth)));
             }
             if (state == Seat.State.GONE && !keepsMajority(atlas, berth, node)) {
-                return new Refused(("Without node %d, %s could never elect a leader again."
+                return new Refused(("Without node %d, %s might never elect a leader again."
                                 + " Start a node with an empty disk under its URL instead.")
                         .formatted(node, Berths.idOf(berth)));
             }
@@ -79,9 +79,10 @@ final class Commands {
         return new Granted(seat.toBuilder().setState(state).build());
     }
 
+    /** Even a node that holds nothing yet may be where the replicas of an earlier drain have to go. */
     private static boolean canSpare(Atlas atlas, Berth berth, int node) {
-        if (!berth.getTargetList().contains(node)) {
-            return true;
+        if (berth.getTargetCount() == 1) {
+            return berth.getTarget(0) != node;
         }
         long others = atlas.seats().stream()
                 .filter(seat -> seat.getNode() != node
@@ -89,11 +90,14 @@ final class Commands {
                         && atlas.serves(seat, berth.getService()))
                 .limit(Founding.COPIES)
                 .count();
-        return berth.getTargetCount() > 1 && others >= berth.getTargetCount();
+        return others == Founding.COPIES || !atlas.serves(atlas.seats().get(node), berth.getService());
     }
 
+    /** The map trails the group, which may already have removed the voters that its target leaves out. */
     private static boolean keepsMajority(Atlas atlas, Berth berth, int node) {
-        List<Integer> voters = berth.getRecorded().getVotersList();
+        List<Integer> voters = berth.getRecorded().getVotersList().stream()
+                .filter(voter -> voter == node || berth.getTargetList().contains(voter))
+                .toList();
         long left = voters.stream()
                 .filter(voter -> voter != node && atlas.stateOf(voter) != Seat.State.GONE)
                 .count();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import larkspur.directory.v1.Berth;
@@ -76,12 +77,17 @@ public final class Directory {
     /** Calls back once, within some seconds. */
     public void submit(Command.Builder command, Consumer<Outcome> callback) {
         // The word that a disk is gone takes effect before the leader has judged it, so it is judged here too.
-        if (command.hasDeclareGone()
-                && Commands.judge(atlas, command.build()) instanceof Commands.Refused(String reason)) {
-            callback.accept(new Refused(reason));
-        } else {
-            petitions.submit(command, callback);
-        }
+        Optional<String> refusal =
+                command.hasDeclareGone() ? refusalOfGone(command.getDeclareGone()) : Optional.empty();
+        refusal.ifPresentOrElse(
+                reason -> callback.accept(new Refused(reason)), () -> petitions.submit(command, callback));
+    }
+
+    private Optional<String> refusalOfGone(int node) {
+        Command command = Command.newBuilder().setDeclareGone(node).build();
+        return Commands.judge(atlas, command) instanceof Commands.Refused(String reason)
+                ? Optional.of(reason)
+                : Optional.empty();
     }
 
     private void adopt(News news) {
@@ -198,7 +204,12 @@ public final class Directory {
                 adopt(message.getVerdict().getNews());
                 petitions.take(message.getVerdict());
             }
-            case GONE -> stores.declareGone(message.getGone());
+            case GONE -> {
+                // The sender's map may be too old to show that a group can't do without the node.
+                if (refusalOfGone(message.getGone()).isEmpty()) {
+                    stores.declareGone(message.getGone());
+                }
+            }
             case KIND_NOT_SET -> {}
         }
     }

@@ -1,5 +1,6 @@
 package larkspur.directory;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -11,14 +12,13 @@ import larkspur.storage.Checksum;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's last map, in a file named by its version: a checksum, a format and the differences from the founding map. */
+/** A node's last map, in a file named by its version: a checksum of the rest, a format and the differences from the founding map. */
 public final class MapFile {
     private static final Logger LOG = LoggerFactory.getLogger(MapFile.class);
     private static final String FOLDER = "map";
 
     private static final String DRAFT = FOLDER + "/-draft";
     private static final byte FORMAT = 1;
-    private static final int HEADER_BYTES = Integer.BYTES + 1;
 
     private MapFile() {}
 
@@ -30,13 +30,14 @@ public final class MapFile {
         if (!earlier.isEmpty() && earlier.getLast().compareTo(name) >= 0) {
             return;
         }
-        byte[] body = map.toByteArray();
+        byte[] body = ByteString.copyFrom(new byte[] {FORMAT})
+                .concat(map.toByteString())
+                .toByteArray();
         try (Disk.File file = disk.open(DRAFT)) {
             file.write(
                     0,
-                    ByteBuffer.allocate(HEADER_BYTES + body.length)
+                    ByteBuffer.allocate(Integer.BYTES + body.length)
                             .putInt(Checksum.of(body))
-                            .put(FORMAT)
                             .put(body)
                             .flip());
             file.sync();
@@ -53,9 +54,9 @@ public final class MapFile {
             try (Disk.File file = disk.open(FOLDER + "/" + name)) {
                 bytes = file.read(0, Math.toIntExact(file.size()));
             }
-            byte[] body = Arrays.copyOfRange(bytes, Math.min(HEADER_BYTES, bytes.length), bytes.length);
-            if (bytes.length >= HEADER_BYTES && ByteBuffer.wrap(bytes).getInt() == Checksum.of(body)) {
-                return parse(bytes[Integer.BYTES], body);
+            byte[] body = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
+            if (body.length > 0 && ByteBuffer.wrap(bytes).getInt() == Checksum.of(body)) {
+                return parse(body[0], ByteString.copyFrom(body).substring(1));
             }
             LOG.error("The file {}/{} is damaged. The map will come from other nodes", FOLDER, name);
             disk.delete(FOLDER + "/" + name);
@@ -63,7 +64,7 @@ public final class MapFile {
         return News.getDefaultInstance();
     }
 
-    private static News parse(byte format, byte[] body) {
+    private static News parse(byte format, ByteString body) {
         if (format != FORMAT) {
             throw new StorageFailure("Found a map of format version %d, but this Larkspur reads only version %d"
                     .formatted(format, FORMAT));

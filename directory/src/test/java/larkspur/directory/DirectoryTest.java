@@ -107,7 +107,7 @@ class DirectoryTest {
         assertThat(town.submit(2, Command.newBuilder().setDeclareGone(0))).isEqualTo(DONE);
         assertThat(town.awaitCounting()).isLessThan(Duration.ofSeconds(5));
         assertThat(refusal(town.submit(2, Command.newBuilder().setDeclareGone(1))))
-                .contains("could never elect");
+                .contains("might never elect");
         town.join(1, 3);
         town.awaitSettledOn(1, 2, 3);
 

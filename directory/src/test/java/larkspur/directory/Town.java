@@ -6,19 +6,25 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
+import larkspur.platform.Network;
+import larkspur.replication.Machine;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
+import larkspur.replication.v1.Envelope;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
+import larkspur.testkit.Tap;
 
 /** A simulated cluster with a real directory, whose groups each count, and check that no count that committed is lost. */
 final class Town {
@@ -29,6 +35,9 @@ final class Town {
 
     final Simulation simulation;
     final SimulatedCluster cluster;
+    /** The start gates' questions to these nodes don't arrive. */
+    final Set<Integer> loseAsksTo = new HashSet<>();
+
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
     private final Map<StoreId, Long> committed = new HashMap<>();
@@ -37,13 +46,22 @@ final class Town {
         simulation = new Simulation(seed);
         founding = new Founding(
                 IntStream.range(0, founders).mapToObj(Town::profile).toList(), SHARDS, List.of("count"), Map.of());
-        cluster = new SimulatedCluster(simulation, this::boot);
+        cluster = new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::losingAsks, this::boot);
         IntStream.range(0, founders).forEach(cluster::start);
         awaitCounting();
     }
 
     static Profile profile(int node) {
         return Profile.newBuilder().setUrl("node" + node).build();
+    }
+
+    private Machine losingAsks(Machine machine) {
+        Network network = new Tap(
+                machine.network(),
+                (to, _, message) -> loseAsksTo.contains(to) && message instanceof Envelope envelope && envelope.hasAsk()
+                        ? null
+                        : message);
+        return machine.with(network, machine.disk());
     }
 
     private void boot(SimulatedProcess process, Stores stores) {

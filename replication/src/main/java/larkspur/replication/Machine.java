@@ -23,4 +23,10 @@ public record Machine(
         RandomGenerator random,
         Disk disk,
         Database.Engine engine,
-        Function<String, Executor> threads) {}
+        Function<String, Executor> threads) {
+
+    /** For a test that puts something between the stores and these. */
+    public Machine with(Network otherNetwork, Disk otherDisk) {
+        return new Machine(node, loop, ticker, otherNetwork, random, otherDisk, engine, threads);
+    }
+}

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.Envelope;
@@ -77,7 +78,8 @@ final class StartGate {
     void ask() {
         // One that has answered may since have learnt that a silent one is no longer a member.
         Set<Integer> asked = open ? new TreeSet<>(waitingFor()) : required();
-        Memberships.members(group.members()).stream()
+        // A leader adds only a node that can hear it, and that node's own asking may have ended.
+        Stream.concat(Memberships.members(group.members()).stream(), group.assignment().target().stream())
                 .filter(node -> node != group.self() && !gone.contains(node) && !canBeHeardBy(node))
                 .forEach(asked::add);
         peers.forEach((node, peer) -> {

@@ -1,0 +1,72 @@
+package larkspur.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Seat;
+import larkspur.testkit.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+
+/** What seeds of the whole cluster's simulation once broke. */
+class MishapsTest {
+    /** Its one group is on nodes 0 to 2. */
+    private static Atlas atlasOf(int nodes) {
+        Atlas atlas = new Atlas(
+                new Founding(IntStream.range(0, 3).mapToObj(Town::profile).toList(), 1, List.of(), Map.of()));
+        IntStream.range(3, nodes)
+                .forEach(node -> atlas.put(Seat.newBuilder().setNode(node).build()));
+        return atlas;
+    }
+
+    private static Commands.Ruling judge(Atlas atlas, Command.Builder command) {
+        return Commands.judge(atlas, command.build());
+    }
+
+    @Test
+    void aNewNodeThatMissedTheLeadersQuestionsIsStillAdded() {
+        Town town = new Town(1, 3);
+        town.loseAsksTo.add(3);
+        town.join(0, 3);
+        // Its own are answered, which gives the leader no cause to ask again.
+        town.run(15);
+        town.loseAsksTo.clear();
+        town.awaitSettledOn(0, 1, 2, 3);
+    }
+
+    @Test
+    void anEmptyNodeThatAnEarlierDrainNeedsIsNotDrained() {
+        Atlas atlas = atlasOf(4);
+        assertThat(judge(atlas, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Granted.class);
+
+        atlas.put(atlas.seats().get(0).toBuilder().setState(Seat.State.DRAINING).build());
+        assertThat(judge(atlas, Command.newBuilder().setDrain(3))).isInstanceOf(Commands.Refused.class);
+    }
+
+    @Test
+    void aVoterIsNotDeclaredGoneWhileAnotherMayHaveBeenRemoved() {
+        Atlas atlas = atlasOf(4);
+        assertThat(judge(atlas, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Granted.class);
+
+        atlas.put(atlas.berth(Directory.GROUP).toBuilder().setTarget(0, 3).build());
+        assertThat(judge(atlas, Command.newBuilder().setDeclareGone(1))).isInstanceOf(Commands.Refused.class);
+        assertThat(judge(atlas, Command.newBuilder().setDeclareGone(0))).isInstanceOf(Commands.Granted.class);
+    }
+
+    @Test
+    void damageToAnyByteOfTheMapLeavesTheFoundingOne() {
+        News map = News.newBuilder().setVersion(7).build();
+        for (int offset = 0; offset < Integer.BYTES + 1 + map.getSerializedSize(); offset++) {
+            SimulatedDisk disk = new SimulatedDisk(new SplittableRandom(1));
+            MapFile.save(disk, map);
+            assertThat(MapFile.load(disk)).isEqualTo(map);
+
+            disk.flipBit("map/" + disk.list("map").getFirst(), offset);
+            assertThat(MapFile.load(disk)).isEqualTo(News.getDefaultInstance());
+        }
+    }
+}
