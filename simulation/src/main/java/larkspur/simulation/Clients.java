@@ -3,11 +3,13 @@ package larkspur.simulation;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.load.v1.Exchange;
@@ -36,17 +38,18 @@ final class Clients {
     private final Story story;
     private final Cues cues;
     private final Dice dice;
-    private final List<HttpClient> connections;
+    private final Fleet fleet;
+    private final IntFunction<HttpClient> dial;
+    private final Map<Integer, HttpClient> connections = new HashMap<>();
     private final List<Exchange> history = new ArrayList<>();
     private final Map<String, SeenOrder> latest = new LinkedHashMap<>();
 
-    Clients(Plan plan, Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet) {
+    Clients(Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet) {
         this.story = story;
         this.cues = cues;
         this.dice = new Dice(simulation.newRandom());
-        this.connections = plan.nodeNumbers().stream()
-                .map(node -> wire.connect(simulation.loop(), () -> fleet.server(node)))
-                .toList();
+        this.fleet = fleet;
+        this.dial = node -> wire.connect(simulation.loop(), () -> fleet.server(node));
     }
 
     static Exchange.Builder reading(SeenOrder order) {
@@ -87,7 +90,7 @@ final class Clients {
     /** Any other request of an operator's. The callback gets null unless it succeeded. */
     void operate(String method, String target, String json, Consumer<@Nullable JsonNode> then) {
         send(
-                dice.below(connections.size()),
+                dice.pick(fleet.inService()),
                 HttpRequest.of(method, target, OPERATOR, json.getBytes(StandardCharsets.UTF_8)),
                 result -> then.accept(
                         result instanceof HttpResponse response && response.status() / 100 == 2
@@ -96,7 +99,7 @@ final class Clients {
     }
 
     private void record(Exchange.Builder asked, HttpRequest request, Consumer<Exchange> then) {
-        int node = dice.below(connections.size());
+        int node = dice.pick(fleet.inService());
         Exchange.Builder exchange = asked.clone().setNode("node " + node).setSentMicros(story.micros());
         // Until its answer comes it is on record as unanswered, since it may have had its effect.
         int place = history.size();
@@ -119,7 +122,7 @@ final class Clients {
 
     private void send(int node, HttpRequest request, Consumer<HttpClient.Result> then) {
         Duration timeout = dice.chance(0.1) ? dice.millis(1, 1000) : PATIENT;
-        connections.get(node).send(request, timeout, result -> {
+        connections.computeIfAbsent(node, dial::apply).send(request, timeout, result -> {
             if (result instanceof HttpResponse response && !EXPECTED_STATUSES.contains(response.status())) {
                 throw new AssertionError(request.target() + " was answered " + response.text());
             }

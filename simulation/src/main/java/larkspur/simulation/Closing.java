@@ -60,7 +60,9 @@ final class Closing {
     private void awaitJob(String id) {
         for (long polls = SETTLING_TIME.dividedBy(POLL); polls > 0; polls--) {
             world.simulation.runFor(POLL);
-            if (operate("GET", "/v1/replays/" + id, "").get("state").asString().equals("finished")) {
+            JsonNode job = operate("GET", "/v1/replays/" + id, "");
+            if (job.get("state").asString().equals("finished")) {
+                world.story.tell("the replay ends as " + job);
                 return;
             }
         }
@@ -84,14 +86,8 @@ final class Closing {
 
     private List<String> unrest() {
         List<String> unrest = world.fleet.leaders().leftIn(Leaders.UNDER_WAY);
-        for (int node : world.plan.nodeNumbers()) {
-            if (!world.fleet.isAlive(node)) {
-                unrest.add("node " + node + " is down");
-            }
-            world.fleet.cluster().stores(node).status().stream()
-                    .filter(replica -> !replica.ready())
-                    .forEach(replica -> unrest.add("node " + node + " has " + replica));
-        }
+        unrest.addAll(world.caretaker.unfinished());
+        unrest.addAll(Layout.flaws(world.plan, world.fleet));
         if (world.wire.isTravelling()) {
             unrest.add("a request is still on its way");
         }

@@ -10,7 +10,8 @@ final class Cues {
     enum Moment {
         ACCEPTED_AN_ORDER,
         CALLED_A_PROVIDER,
-        BEGAN_TO_LEAD
+        BEGAN_TO_LEAD,
+        HEARD_OF_A_MOVE
     }
 
     private final Loop outside;

@@ -11,6 +11,23 @@ enum Fault {
     POWER_LOSS_EVERYWHERE,
     WIPED_DISK,
     ROLLED_BACK_DISK,
+    /** One bit, of the log, the rows or the map. */
+    DAMAGED_DISK,
+    /** C is cut off while A and B commit. Then A is killed, B comes back with an empty or old disk, and C is let in. */
+    LAST_COPY_AWAY,
+    NEARLY_FULL_DISK,
+    /** A node joins. */
+    JOIN,
+    /** In the end the node resumes, stays empty or is switched off. */
+    DRAIN,
+    /** For good, with its disk. Another joins in its place, and it may be declared gone. */
+    DESTROYED_NODE,
+    /** Every node of a zone loses power. */
+    ZONE_OUTAGE,
+    /** Two or all three of the directory's nodes are killed. */
+    DIRECTORY_OUTAGE,
+    /** A node neither hears the directory nor is heard by it, and is otherwise well. */
+    OLD_MAP,
     PAUSE,
     /** It also loses what its peers send meanwhile, and so wakes in the belief that it still leads. */
     DEAF_PAUSE,

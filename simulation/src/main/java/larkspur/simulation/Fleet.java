@@ -6,20 +6,26 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
-import larkspur.api.Cluster;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.directory.Atlas;
+import larkspur.directory.MapFile;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Profile;
 import larkspur.load.history.Micros;
 import larkspur.node.ClusterSettings;
 import larkspur.node.Node;
 import larkspur.node.NodeSettings;
 import larkspur.node.Strain;
 import larkspur.platform.Loop;
+import larkspur.platform.Network;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
@@ -27,6 +33,7 @@ import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
+import larkspur.testkit.Tap;
 import larkspur.transport.HttpClient;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +50,25 @@ final class Fleet {
 
     /** What a node keeps from one life to the next, besides its disk. */
     private static final class Host {
+        final Profile profile;
+        /** The map that a member gave it when it joined. A founder has none. */
+        final News welcome;
+
         int clockSteps;
         boolean poisoned;
         boolean overloaded;
+        boolean shortOfDisk;
+        boolean keptFromNews;
+        boolean retired;
         Wire.@Nullable Server server;
+
+        @Nullable
+        Node node;
+
+        Host(Profile profile, News welcome) {
+            this.profile = profile;
+            this.welcome = welcome;
+        }
     }
 
     private final Plan plan;
@@ -57,10 +79,10 @@ final class Fleet {
     private final Cues cues;
     private final Providers providers;
     private final SimulatedCluster cluster;
-    private final List<Host> hosts;
+    private final SortedMap<Integer, Host> hosts = new TreeMap<>();
     private final Poison poison;
     private final Leaders leaders;
-    private Duration keyWindow = KEY_WINDOW;
+    private ClusterSettings settings;
 
     Fleet(Plan plan, Plant plant, Simulation simulation, Story story, Wire wire, Cues cues, Providers providers) {
         this.plan = plan;
@@ -70,11 +92,13 @@ final class Fleet {
         this.wire = wire;
         this.cues = cues;
         this.providers = providers;
-        this.hosts = Stream.generate(Host::new).limit(plan.nodes()).toList();
+        this.settings = settings(plan, KEY_WINDOW);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.leaders = new Leaders(plan, plant, poison, story, cues);
         this.cluster = new SimulatedCluster(simulation, plan.storage(), this::planted, this::boot);
-        plan.nodeNumbers().forEach(cluster::start);
+        for (int node = 0; node < plan.zones().size(); node++) {
+            add(node, NodeSettings.founder(settings, node, plan.zones().get(node)), News.getDefaultInstance());
+        }
     }
 
     /** Undoes the steps of the clock that told a time. They are whole hours, and a run ends within its first. */
@@ -95,8 +119,41 @@ final class Fleet {
         return leaders;
     }
 
+    /** Those that are up, or are to be started again. */
+    List<Integer> inService() {
+        return hosts.keySet().stream().filter(this::isInService).toList();
+    }
+
+    boolean isInService(int node) {
+        return hosts.containsKey(node) && !host(node).retired;
+    }
+
+    /** Its latest life, which may be over. */
+    Node node(int node) {
+        return Objects.requireNonNull(host(node).node);
+    }
+
+    Atlas map(int node) {
+        return node(node).directory().atlas();
+    }
+
+    Atlas newestMap() {
+        return hosts.keySet().stream()
+                .map(this::map)
+                .max(Comparator.comparingLong(Atlas::version))
+                .orElseThrow();
+    }
+
+    Profile profile(int node) {
+        return host(node).profile;
+    }
+
+    List<Stores.ReplicaStatus> replicas(int node) {
+        return cluster.stores(node).status();
+    }
+
     Wire.Server server(int node) {
-        return Objects.requireNonNull(hosts.get(node).server);
+        return Objects.requireNonNull(host(node).server);
     }
 
     boolean isAlive(int node) {
@@ -104,28 +161,56 @@ final class Fleet {
     }
 
     boolean isReady(int node) {
-        return isAlive(node) && cluster.stores(node).status().stream().allMatch(Stores.ReplicaStatus::ready);
+        return isAlive(node) && replicas(node).stream().allMatch(Stores.ReplicaStatus::ready);
+    }
+
+    /** Starts a node for the first time. */
+    void add(int node, Profile profile, News welcome) {
+        hosts.put(node, new Host(profile, welcome));
+        cluster.start(node);
+    }
+
+    /** Kills a node, which no end of a fault starts again. */
+    void retire(int node) {
+        host(node).retired = true;
+        cluster.kill(node);
+    }
+
+    /** Puts a new machine, with an empty disk, under a retired node's URL. */
+    void rebuild(int node) {
+        host(node).retired = false;
+        cluster.disk(node).wipe();
+        startIfDead(node);
     }
 
     void startIfDead(int node) {
-        if (!isAlive(node)) {
+        if (isInService(node) && !isAlive(node)) {
             story.tell("node " + node + " starts");
             cluster.start(node);
         }
     }
 
     void stepClock(int node, int steps) {
-        hosts.get(node).clockSteps += steps;
+        host(node).clockSteps += steps;
     }
 
     void setOverloaded(int node, boolean overloaded) {
-        hosts.get(node).overloaded = overloaded;
+        host(node).overloaded = overloaded;
+    }
+
+    void setShortOfDisk(int node, boolean shortOfDisk) {
+        host(node).shortOfDisk = shortOfDisk;
+    }
+
+    /** While it is, the directory's messages from and to it are lost. */
+    void setKeptFromNews(int node, boolean kept) {
+        host(node).keptFromNews = kept;
     }
 
     /** Restarts the node on a build whose payment handler throws on one customer's orders, or on one that is fixed. */
     void deploy(int node, boolean poisoned) {
-        if (hosts.get(node).poisoned != poisoned) {
-            hosts.get(node).poisoned = poisoned;
+        if (host(node).poisoned != poisoned) {
+            host(node).poisoned = poisoned;
             cluster.kill(node);
             cluster.start(node);
         }
@@ -133,41 +218,55 @@ final class Fleet {
 
     /** Restarts every node with another window. */
     void setKeyWindow(Duration window) {
-        keyWindow = window;
-        plan.nodeNumbers().forEach(cluster::kill);
-        plan.nodeNumbers().forEach(cluster::start);
+        settings = settings(plan, window);
+        inService().forEach(cluster::kill);
+        inService().forEach(cluster::start);
+    }
+
+    private Host host(int node) {
+        return Objects.requireNonNull(hosts.get(node));
+    }
+
+    private boolean isKeptFromNews(int node) {
+        return hosts.containsKey(node) && host(node).keptFromNews;
     }
 
     private Machine planted(Machine machine) {
-        return new Machine(
-                machine.node(),
-                machine.loop(),
-                machine.ticker(),
-                plant.network(machine.network(), machine.loop()),
-                machine.random(),
-                plant.disk(machine.disk(), machine.loop()),
-                machine.engine(),
-                machine.threads());
+        return machine.with(
+                plant.network(machine.node(), machine.network(), machine.loop()),
+                plant.disk(machine.disk(), machine.loop()));
     }
 
     private void boot(SimulatedProcess process, Stores stores) {
         int node = process.node();
-        Host host = hosts.get(node);
-        Loop loop = process.loop();
+        Host host = host(node);
+        Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
         InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
-        Cluster view = Node.start(
-                        settings(node),
-                        new Surroundings(node, loop, process.ticker(), process.network(), clock, random),
-                        leaders.watch(process, stores),
-                        cluster.disk(node),
-                        List.of(client(process, Provider.PAYMENT)),
-                        List.of(client(process, Provider.WAREHOUSE)),
-                        new Strain(() -> host.overloaded, () -> false))
-                .cluster();
+        Network network = new Tap(
+                plant.network(node, process.network(), loop),
+                (to, topic, message) -> topic == Network.Topic.DIRECTORY && (isKeptFromNews(node) || isKeptFromNews(to))
+                        ? null
+                        : message);
+        MapFile.save(cluster.disk(node), host.welcome);
+        host.node = Node.start(
+                new NodeSettings(
+                        node,
+                        host.profile,
+                        Path.of("unused"),
+                        "unused",
+                        "cluster",
+                        Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
+                        settings),
+                new Surroundings(node, loop, process.ticker(), network, clock, random),
+                leaders.watch(process, stores),
+                cluster.disk(node),
+                List.of(client(process, Provider.PAYMENT)),
+                List.of(client(process, Provider.WAREHOUSE)),
+                new Strain(() -> host.overloaded, () -> host.shortOfDisk));
         HttpApi api = new HttpApi(
                 loop,
-                view,
+                host.node.cluster(),
                 Keys.of(STOREFRONT_KEY, OPERATOR_KEY),
                 clock,
                 random,
@@ -185,12 +284,12 @@ final class Fleet {
                 process.loop());
     }
 
-    /** The addresses and the folder are only labels here: nothing opens them. */
-    private NodeSettings settings(int node) {
-        List<URI> urls = plan.nodeNumbers().stream()
+    /** The addresses are only labels here: nothing opens them. */
+    private static ClusterSettings settings(Plan plan, Duration keyWindow) {
+        List<URI> urls = plan.founders().stream()
                 .map(number -> URI.create("http://node" + number + ".invalid:8080"))
                 .toList();
-        ClusterSettings shared = new ClusterSettings(
+        return new ClusterSettings(
                 urls,
                 urls.stream()
                         .map(url -> NodeSettings.defaultPeer("--nodes", url))
@@ -204,14 +303,6 @@ final class Fleet {
                 plan.retryBudget(),
                 keyWindow,
                 plan.callTimeout(),
-                Duration.ofMinutes(1));
-        return new NodeSettings(
-                node,
-                NodeSettings.founder(shared, node, ""),
-                Path.of("unused"),
-                "unused",
-                "cluster",
-                Optional.of(POISONED_CUSTOMER).filter(_ -> hosts.get(node).poisoned),
-                shared);
+                plan.repairAfter());
     }
 }

@@ -12,6 +12,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import larkspur.directory.Directory;
 import larkspur.replication.Assignment;
+import larkspur.replication.Memberships;
 import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The view from inside: the rows of each store, as its newest leader has them. */
 final class Leaders {
+    static final String CHANGES = "changes of members recorded";
+
     /** Tables that hold work which goes on by itself. */
     static final SortedMap<Character, String> UNDER_WAY =
             new TreeMap<>(Map.of('O', "outbox batches", 'T', "tasks", 'F', "events to try again"));
@@ -45,6 +48,10 @@ final class Leaders {
             this.service = service;
         }
 
+        boolean isServing() {
+            return !deposed && process.isAlive();
+        }
+
         @Override
         public void sealing() {
             service.sealing();
@@ -63,6 +70,7 @@ final class Leaders {
     private final Story story;
     private final Cues cues;
     private final Map<StoreId, Term> newest = new HashMap<>();
+    private final Map<StoreId, Assignment> assignments = new HashMap<>();
 
     Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues) {
         this.poison = poison;
@@ -82,13 +90,11 @@ final class Leaders {
 
             @Override
             public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+                notice(process.node(), id, assignment);
                 stores.place(id, assignment, store -> {
-                    if (id.equals(Directory.GROUP)) {
-                        return onLeading.apply(store);
-                    }
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
-                    Term term = new Term(
-                            number, process, store, onLeading.apply(poison.lace(plant.store(store, process.loop()))));
+                    Store given = id.equals(Directory.GROUP) ? store : poison.lace(plant.store(store, process.loop()));
+                    Term term = new Term(number, process, store, onLeading.apply(given));
                     // A node that was frozen may begin to serve a term that is long over.
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
@@ -115,11 +121,40 @@ final class Leaders {
         };
     }
 
+    private void notice(int node, StoreId group, Assignment now) {
+        Assignment before = assignments.getOrDefault(group, now);
+        boolean moved = Memberships.isLater(now.recorded(), before.recorded());
+        if (moved || now.plan() > before.plan()) {
+            story.tell(
+                    story.micros(),
+                    () -> "the map has %s on voters %s and learners %s, with target %s"
+                            .formatted(
+                                    group,
+                                    now.recorded().getVotersList(),
+                                    now.recorded().getLearnersList(),
+                                    now.target()));
+            story.count(CHANGES, moved ? 1 : 0);
+            assignments.put(group, now);
+            cues.happened(Cues.Moment.HEARD_OF_A_MOVE, node);
+        }
+        assignments.putIfAbsent(group, now);
+    }
+
+    boolean leads(int node, StoreId group) {
+        Term term = newest.get(group);
+        return term != null && term.process.node() == node;
+    }
+
+    boolean isEveryGroupLed() {
+        return newest.size() == assignments.size() && newest.values().stream().allMatch(Term::isServing);
+    }
+
     /** Counts the rows of every store, by table. */
     SortedMap<Character, Integer> rows() {
         SortedMap<Character, Integer> rows = new TreeMap<>();
-        for (Term term : newest.values()) {
+        for (int shard = 0; shard < plan.shards(); shard++) {
             for (String service : Plan.SERVICES) {
+                Term term = Objects.requireNonNull(newest.get(plan.groupOf(service, shard)));
                 for (char table : TableByte.TABLES.toCharArray()) {
                     scan(term, service, table, (_, _) -> rows.merge(table, 1, Integer::sum) > 0);
                 }
@@ -135,7 +170,7 @@ final class Leaders {
             for (String service : Plan.SERVICES) {
                 StoreId id = new StoreId(service, shard);
                 Term term = newest.get(plan.groupOf(service, shard));
-                if (term == null || term.deposed || !term.process.isAlive()) {
+                if (term == null || !term.isServing()) {
                     left.add(id + " has no leader");
                     continue;
                 }

@@ -14,10 +14,12 @@ import larkspur.replication.StoreId;
  * What is fixed for a whole run. Each seed gets only some kinds of fault, because a run with all of them rarely stays up long
  * enough to reach a deep state.
  *
+ * @param zones each founder's, by number. Empty if it names none
  * @param storm how long orders are placed and faults are played
  */
 record Plan(
-        int nodes,
+        List<String> zones,
+        Duration repairAfter,
         int shards,
         Map<String, List<Integer>> serviceNodes,
         long backlogLimit,
@@ -35,16 +37,21 @@ record Plan(
     /** A node that is away for a few seconds needs a snapshot. */
     private static final Limits TINY_LOG = new Limits(8 << 10, 4, 64 << 10, Duration.ofSeconds(1), 4 << 10, 4 << 20);
 
-    private static final Limits SMALL_LOG = new Limits(32 << 10, 16, 1 << 20, Duration.ofSeconds(5), 16 << 10, 8 << 20);
+    static final Limits SMALL_LOG = new Limits(32 << 10, 16, 1 << 20, Duration.ofSeconds(5), 16 << 10, 8 << 20);
 
     static Plan of(long seed) {
         Dice dice = new Dice(new SplittableRandom(~seed));
         int nodes = dice.oneOf(3, 3, 3, 4, 5, 6, 7);
-        int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3);
+        int shards = dice.chance(0.05) ? nodes : dice.oneOf(1, 1, 1, 2, 2, 3, 4);
         double faultShare = dice.oneOf(0.15, 0.4, 1.0);
         Fault certain = dice.oneOf(Fault.values());
+        int zones = dice.oneOf(0, 0, 0, 2, 3, 3, 4);
+        boolean inTurn = dice.chance(0.5);
         return new Plan(
-                nodes,
+                numbers(nodes).stream()
+                        .map(node -> zones == 0 ? "" : zone(inTurn ? node % zones : dice.below(zones)))
+                        .toList(),
+                Duration.ofSeconds(dice.oneOf(4, 4, 6, 60)),
                 shards,
                 dice.chance(0.5) ? Map.of() : servicesApart(nodes, dice),
                 (long) shards * dice.oneOf(3, 20, 1000, 1000),
@@ -53,17 +60,50 @@ record Plan(
                 dice.oneOf(TINY_LOG, SMALL_LOG),
                 dice.oneOf(1, 2, 4, 12),
                 dice.oneOf(10, 20, 40, 100),
-                Duration.ofSeconds(dice.between(6, 20)),
+                Duration.ofSeconds(dice.between(6, 30)),
                 Stream.of(Fault.values())
                         .filter(fault -> fault == certain || dice.chance(faultShare))
                         .toList());
     }
 
-    Plan withOnly(List<Fault> kinds) {
+    /** For a script, which places its own orders and plays its own faults. The services are together. */
+    static Plan scripted(
+            List<String> zones,
+            int shards,
+            long backlogLimit,
+            Duration retryBudget,
+            Duration callTimeout,
+            Limits storage,
+            int customers) {
         return new Plan(
-                nodes,
+                zones,
+                Duration.ofMinutes(1),
                 shards,
-                serviceNodes,
+                Map.of(),
+                backlogLimit,
+                retryBudget,
+                callTimeout,
+                storage,
+                customers,
+                0,
+                Duration.ZERO,
+                List.of());
+    }
+
+    static String zone(int number) {
+        return Character.toString('a' + number);
+    }
+
+    Plan withOnly(List<Fault> kinds) {
+        return with(serviceNodes, kinds);
+    }
+
+    Plan with(Map<String, List<Integer>> servicesApart, List<Fault> kinds) {
+        return new Plan(
+                zones,
+                repairAfter,
+                shards,
+                servicesApart,
                 backlogLimit,
                 retryBudget,
                 callTimeout,
@@ -78,15 +118,17 @@ record Plan(
         return new StoreId(serviceNodes.containsKey(service) ? service : "orders", shard);
     }
 
-    List<Integer> nodeNumbers() {
-        return numbers(nodes);
+    List<Integer> founders() {
+        return numbers(zones.size());
     }
 
     @Override
     public String toString() {
-        return "%d nodes, %d shards, services %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
+        return "%d nodes in zones %s, repair after %d s, %d shards, services %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
                 .formatted(
-                        nodes,
+                        zones.size(),
+                        zones,
+                        repairAfter.toSeconds(),
                         shards,
                         serviceNodes.isEmpty() ? "together" : new TreeMap<>(serviceNodes),
                         backlogLimit,

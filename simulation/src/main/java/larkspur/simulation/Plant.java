@@ -6,7 +6,7 @@ import larkspur.platform.Network;
 import larkspur.replication.Store;
 import larkspur.transport.HttpClient;
 
-/** A bug, planted by wrapping what a node is given, to show that the simulation would catch it. */
+/** Wraps what a node is given: to plant a bug, which shows that the simulation would catch it, or to measure. */
 interface Plant {
     Plant NONE = new Plant() {};
 
@@ -14,9 +14,14 @@ interface Plant {
         return disk;
     }
 
-    /** As the stores see it. */
-    default Network network(Network network, Loop loop) {
+    /** Called for the stores, and again for the rest of the node. */
+    default Network network(int node, Network network, Loop loop) {
         return network;
+    }
+
+    /** As all but the stores see it. */
+    default Loop loop(int node, Loop loop) {
+        return loop;
     }
 
     default Store store(Store store, Loop loop) {

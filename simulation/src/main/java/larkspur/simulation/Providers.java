@@ -39,6 +39,7 @@ final class Providers {
     /** The controls have a wire of their own, which no fault touches. */
     private final Wire controls;
 
+    private final Map<Provider, Long> sent = new EnumMap<>(Provider.class);
     private final Set<Provider> losingKeys = EnumSet.noneOf(Provider.class);
 
     Providers(Simulation simulation, Story story) {
@@ -61,8 +62,9 @@ final class Providers {
         };
     }
 
-    /** Draws what stays the same for a run. A hold of 90 minutes is too short to replay on a node whose clock is ahead. */
-    void drawSettings() {
+    /** Draws what stays the same for a run. The shorter hold is too short to replay on a node whose clock is ahead. */
+    void drawSettings(Duration retryBudget) {
+        long shortHoldSeconds = retryBudget.multipliedBy(2).plusMinutes(90).toSeconds();
         for (Provider provider : Provider.values()) {
             int medianMillis = dice.oneOf(0, 5, 50);
             String latencies = operationsOf(provider).stream()
@@ -72,7 +74,10 @@ final class Providers {
                     provider,
                     "settings",
                     "{'latency_ms':{%s},'key_lifetime_s':%s,'hold_lifetime_s':%d}"
-                            .formatted(latencies, dice.oneOf("0.05", "1", "86400"), dice.oneOf(5400, 604_800)));
+                            .formatted(
+                                    latencies,
+                                    dice.oneOf("0.05", "1", "86400"),
+                                    dice.oneOf(shortHoldSeconds, 604_800L)));
         }
         put(Provider.WAREHOUSE, "stock/" + SCARCE_SKU, "{'units':" + dice.between(0, 12) + "}");
     }
@@ -104,7 +109,13 @@ final class Providers {
         }
     }
 
+    /** How many the nodes have sent. */
+    long callsTo(Provider provider) {
+        return sent.getOrDefault(provider, 0L);
+    }
+
     HttpRequest throughProxy(Provider provider, HttpRequest request) {
+        sent.merge(provider, 1L, Long::sum);
         return losingKeys.contains(provider) && dice.chance(0.5)
                 ? HttpRequest.of(request.method(), request.target(), Headers.NONE, request.body())
                 : request;

@@ -49,7 +49,7 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
     private static void weather(World world) {
         Operators operators = new Operators(world.simulation.loop(), world.dice(), world.story, world.clients);
         Storm storm = new Storm(world);
-        world.providers.drawSettings();
+        world.providers.drawSettings(world.plan.retryBudget());
         world.shoppers.start();
         operators.start();
         storm.start();

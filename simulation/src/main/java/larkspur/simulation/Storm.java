@@ -8,7 +8,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.function.Consumer;
+import larkspur.directory.Berths;
+import larkspur.directory.Directory;
+import larkspur.directory.v1.Profile;
 import larkspur.platform.Loop;
+import larkspur.simulation.Caretaker.Wish;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -21,7 +26,7 @@ final class Storm {
     private static final List<String> PROVIDER_FAULTS =
             List.of("refuse", "hang", "reset", "lose_reply", "late", "saved_error", "garbage", "slow");
 
-    private static final int NOBODY = -1;
+    private static final int MOST_NODES = 10;
 
     private final Plan plan;
     private final Loop loop;
@@ -33,6 +38,8 @@ final class Storm {
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
     private final Providers providers;
+    private final Caretaker caretaker;
+    private final LostDisks lostDisks;
     private final Set<Runnable> lifts = new LinkedHashSet<>();
     private final Map<Integer, SimulatedDisk> backups = new HashMap<>();
 
@@ -40,9 +47,6 @@ final class Storm {
     private final Map<String, Object> inForce = new HashMap<>();
 
     private boolean raging = true;
-
-    /** The promises cover one lost disk at a time. */
-    private int lastToLoseItsDisk = NOBODY;
 
     Storm(World world) {
         this.plan = world.plan;
@@ -55,6 +59,8 @@ final class Storm {
         this.cluster = fleet.cluster();
         this.network = world.simulation.network();
         this.providers = world.providers;
+        this.caretaker = world.caretaker;
+        this.lostDisks = new LostDisks(fleet);
     }
 
     void start() {
@@ -63,7 +69,16 @@ final class Storm {
         if (dice.chance(0.65)) {
             repeat(
                     Duration.ofSeconds(5),
-                    () -> play(dice.oneOf(Fault.PROVIDER_OUTAGE, Fault.PROVIDER_FAULTS, Fault.PROVIDER_FAULTS), 0));
+                    () -> play(
+                            dice.oneOf(Fault.PROVIDER_OUTAGE, Fault.PROVIDER_FAULTS, Fault.PROVIDER_FAULTS),
+                            anyNode()));
+        }
+        // The other faults can only hit a move if there are moves.
+        List<Fault> moves = plan.faults().stream()
+                .filter(Set.of(Fault.JOIN, Fault.DRAIN)::contains)
+                .toList();
+        if (!moves.isEmpty()) {
+            repeat(Duration.ofSeconds(10), () -> play(dice.pick(moves), anyNode()));
         }
     }
 
@@ -84,20 +99,24 @@ final class Storm {
 
     private void next() {
         if (plan.faults().contains(Fault.ROLLED_BACK_DISK) && dice.chance(0.3)) {
-            plan.nodeNumbers()
+            fleet.inService()
                     .forEach(node -> backups.put(node, cluster.disk(node).backUp()));
             story.tell("the disks are backed up");
         }
         Fault fault = dice.pick(plan.faults());
         if (dice.chance(0.5)) {
-            play(fault, dice.below(plan.nodes()));
+            play(fault, anyNode());
         } else {
             cues.onNext(dice.oneOf(Cues.Moment.values()), node -> play(fault, node));
         }
     }
 
+    private int anyNode() {
+        return dice.pick(fleet.inService());
+    }
+
     private void play(Fault fault, int node) {
-        if (!raging) {
+        if (!raging || !fleet.isInService(node)) {
             return;
         }
         Runnable undo = begin(fault, node);
@@ -132,14 +151,32 @@ final class Storm {
                     cluster.losePower(node);
                     restart.run();
                 });
-            case POWER_LOSS_EVERYWHERE ->
-                told(
+            case POWER_LOSS_EVERYWHERE -> outage(fault, fleet.inService(), cluster::losePower);
+            case ZONE_OUTAGE -> zoneOutage(fleet.profile(node).getZone());
+            case DIRECTORY_OUTAGE -> {
+                List<Integer> holders = Berths.nodesOf(fleet.newestMap().berth(Directory.GROUP));
+                yield outage(
                         fault,
-                        "",
-                        () -> plan.nodeNumbers().forEach(cluster::losePower),
-                        () -> plan.nodeNumbers().forEach(fleet::startIfDead));
-            case WIPED_DISK -> loseDisk(fault, node, new SimulatedDisk(dice.random()));
-            case ROLLED_BACK_DISK -> loseDisk(fault, node, backups.get(node));
+                        holders.stream()
+                                .filter(fleet::isInService)
+                                .limit(dice.between(2, 3))
+                                .toList(),
+                        cluster::kill);
+            }
+            case WIPED_DISK -> loseDisk(fault, node, SimulatedDisk::wipe);
+            case ROLLED_BACK_DISK -> {
+                SimulatedDisk backup = backups.get(node);
+                yield backup == null ? null : loseDisk(fault, node, disk -> disk.restore(backup));
+            }
+            case DAMAGED_DISK -> loseDisk(fault, node, disk -> story.tell("it hits " + LostDisks.damage(disk, dice)));
+            case NEARLY_FULL_DISK ->
+                told(fault, node, () -> fleet.setShortOfDisk(node, true), () -> fleet.setShortOfDisk(node, false));
+            case LAST_COPY_AWAY -> lastCopyAway();
+            case OLD_MAP ->
+                told(fault, node, () -> fleet.setKeptFromNews(node, true), () -> fleet.setKeptFromNews(node, false));
+            case JOIN -> join(node);
+            case DRAIN -> drain(node);
+            case DESTROYED_NODE -> destroy(node);
             case PAUSE -> told(fault, node, process::pause, process::resume);
             case DEAF_PAUSE ->
                 told(
@@ -203,24 +240,103 @@ final class Storm {
     }
 
     private void deploy(boolean poisoned) {
-        plan.nodeNumbers().forEach(node -> fleet.deploy(node, poisoned));
+        fleet.inService().forEach(node -> fleet.deploy(node, poisoned));
     }
 
-    private @Nullable Runnable loseDisk(Fault fault, int node, @Nullable SimulatedDisk replacement) {
-        boolean repaired = lastToLoseItsDisk == NOBODY || lastToLoseItsDisk == node || fleet.isReady(lastToLoseItsDisk);
-        if (replacement == null || !repaired) {
+    private Runnable outage(Fault fault, List<Integer> nodes, Consumer<Integer> blow) {
+        return told(fault, " on nodes " + nodes, () -> nodes.forEach(blow), () -> nodes.forEach(fleet::startIfDead));
+    }
+
+    private @Nullable Runnable zoneOutage(String zone) {
+        List<Integer> nodes = fleet.inService().stream()
+                .filter(node -> fleet.profile(node).getZone().equals(zone))
+                .toList();
+        return zone.isEmpty() ? null : outage(Fault.ZONE_OUTAGE, nodes, cluster::losePower);
+    }
+
+    private @Nullable Runnable loseDisk(Fault fault, int node, Consumer<SimulatedDisk> loss) {
+        return lostDisks.take(node)
+                ? told(fault, node, () -> loss.accept(cluster.disk(node)), () -> fleet.startIfDead(node))
+                : null;
+    }
+
+    private @Nullable Runnable lastCopyAway() {
+        List<Integer> nodes = dice.shuffled(
+                Berths.nodesOf(dice.pick(List.copyOf(fleet.newestMap().berths()))));
+        if (nodes.size() < Layout.COPIES || !nodes.stream().allMatch(fleet::isInService)) {
             return null;
         }
-        lastToLoseItsDisk = node;
-        cluster.kill(node);
-        return told(fault, node, () -> cluster.disk(node).restore(replacement), () -> fleet.startIfDead(node));
+        int away = nodes.get(0);
+        int forgetful = nodes.get(1);
+        Loop.Timer blow = loop.schedule(dice.millis(200, 3000), () -> {
+            if (fleet.isInService(forgetful) && lostDisks.take(forgetful)) {
+                story.tell("node " + away + " is killed, and node " + forgetful + " loses its disk");
+                cluster.kill(away);
+                SimulatedDisk backup = dice.chance(0.5) ? backups.get(forgetful) : null;
+                cluster.disk(forgetful).restore(backup == null ? new SimulatedDisk(dice.random()) : backup);
+                fleet.startIfDead(forgetful);
+                network.heal();
+            }
+        });
+        return told(
+                Fault.LAST_COPY_AWAY,
+                ": node " + nodes.get(2) + " is cut off",
+                () -> network.isolate(nodes.get(2)),
+                () -> {
+                    blow.cancel();
+                    network.heal();
+                    fleet.startIfDead(away);
+                });
+    }
+
+    private @Nullable Runnable join(int like) {
+        if (fleet.inService().size() >= MOST_NODES) {
+            return null;
+        }
+        Profile.Builder model = fleet.profile(like).toBuilder();
+        if (!model.getZone().isEmpty() && dice.chance(0.3)) {
+            model.setZone(Plan.zone(dice.below(4)));
+        }
+        return told(Fault.JOIN, " like node " + like, () -> caretaker.addLike(model.build()), () -> {});
+    }
+
+    private @Nullable Runnable drain(int node) {
+        if (caretaker.wishFor(node) != Wish.ACTIVE) {
+            return null;
+        }
+        Wish then = dice.oneOf(Wish.ACTIVE, Wish.DRAINED, Wish.SWITCHED_OFF);
+        Wish first = then == Wish.ACTIVE ? Wish.DRAINED : then;
+        return told(Fault.DRAIN, node, () -> caretaker.wish(node, first), () -> {
+            if (fleet.isInService(node) && caretaker.wishFor(node) == first) {
+                caretaker.wish(node, then);
+            }
+        });
+    }
+
+    private @Nullable Runnable destroy(int node) {
+        if (!lostDisks.take(node)) {
+            return null;
+        }
+        return told(
+                Fault.DESTROYED_NODE,
+                node,
+                () -> {
+                    fleet.retire(node);
+                    caretaker.wish(node, Wish.FORGOTTEN);
+                },
+                () -> {
+                    caretaker.addLike(fleet.profile(node));
+                    if (!fleet.isInService(node) && dice.chance(0.5)) {
+                        caretaker.wish(node, Wish.GONE);
+                    }
+                });
     }
 
     private Runnable partition(int node) {
-        List<Integer> others = dice.shuffled(plan.nodeNumbers().stream()
+        List<Integer> others = dice.shuffled(fleet.inService().stream()
                         .filter(other -> other != node)
                         .toList())
-                .subList(0, dice.between(1, plan.nodes() - 1));
+                .subList(0, dice.between(1, fleet.inService().size() - 1));
         boolean deaf = dice.chance(0.5);
         return told(
                 Fault.ONE_WAY_PARTITION,

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -31,6 +32,13 @@ public final class Sweep implements Callable<Integer> {
     @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
     int threads = Runtime.getRuntime().availableProcessors();
 
+    @Option(
+            names = "--fleet",
+            paramLabel = "NODES",
+            description = "Play the script for a large fleet instead, with this many nodes.")
+    @Nullable
+    Integer fleet;
+
     private final SortedMap<String, Long> counts = new TreeMap<>();
     private int done;
     private int failed;
@@ -45,8 +53,11 @@ public final class Sweep implements Callable<Integer> {
         if (count < 1 || threads < 1) {
             throw new ParameterException(spec.commandLine(), "COUNT and --threads must be at least 1");
         }
+        if (fleet != null && fleet < LargeFleet.FEWEST_NODES) {
+            throw new ParameterException(spec.commandLine(), "--fleet must be at least " + LargeFleet.FEWEST_NODES);
+        }
         try (ForkJoinPool pool = new ForkJoinPool(threads)) {
-            pool.submit(() -> LongStream.range(first, first + count).parallel().forEach(seed -> take(Run.of(seed))))
+            pool.submit(() -> LongStream.range(first, first + count).parallel().forEach(seed -> take(run(seed))))
                     .join();
         }
         counts.forEach((what, times) -> say(String.format(Locale.ROOT, "%,14d  %s", times, what)));
@@ -54,12 +65,16 @@ public final class Sweep implements Callable<Integer> {
         return failed == 0 ? 0 : 1;
     }
 
+    private Run run(long seed) {
+        return fleet == null ? Run.of(seed) : LargeFleet.run(seed, fleet, figures -> say(figures.toString()));
+    }
+
     private synchronized void take(Run run) {
         done++;
         failed += run.passed() ? 0 : 1;
         fingerprint += run.fingerprint();
         run.story().counts().forEach((what, times) -> counts.merge(what, times, Long::sum));
-        if (count == 1) {
+        if (count == 1 && fleet == null) {
             say(run.report());
         } else if (!run.passed()) {
             String failure = String.join("; ", run.failures()).replaceAll("\\s+", " ");

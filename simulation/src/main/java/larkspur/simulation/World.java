@@ -16,6 +16,7 @@ final class World {
     final Wire wire;
     final Providers providers;
     final Fleet fleet;
+    final Caretaker caretaker;
     final Clients clients;
     final Shoppers shoppers;
 
@@ -27,7 +28,8 @@ final class World {
         wire = new Wire(simulation.loop(), dice());
         providers = new Providers(simulation, story);
         fleet = new Fleet(plan, plant, simulation, story, wire, cues, providers);
-        clients = new Clients(plan, simulation, story, wire, cues, fleet);
+        caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);
+        clients = new Clients(simulation, story, wire, cues, fleet);
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);
     }
 

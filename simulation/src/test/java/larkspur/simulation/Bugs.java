@@ -18,6 +18,7 @@ import larkspur.replication.v1.Envelope;
 import larkspur.rules.Bytes;
 import larkspur.saga.TableByte;
 import larkspur.saga.v1.StoreHeader;
+import larkspur.testkit.Tap;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import larkspur.verify.checks.Promise;
@@ -33,10 +34,26 @@ enum Bugs implements Plant {
     },
 
     /** A replica that starts takes it that its peers know nothing which it doesn't. */
-    NO_START_GATE(Promise.P1, Fault.WIPED_DISK, Fault.ISOLATION) {
+    NO_START_GATE(Promise.P1, Fault.LAST_COPY_AWAY) {
         @Override
-        public Network network(Network network, Loop loop) {
+        public Network network(int node, Network network, Loop loop) {
             return new GatelessNetwork(network, loop);
+        }
+    },
+
+    /** An answer doesn't say who the members are now, so a replica with an old map asks only those that it remembers. */
+    GATE_ASKS_OLD_MEMBERS(Promise.P1, Fault.JOIN, Fault.DRAIN, Fault.LAST_COPY_AWAY) {
+        @Override
+        public Network network(int node, Network network, Loop loop) {
+            return new Tap(
+                    network,
+                    (_, _, message) -> message instanceof Envelope envelope && envelope.hasAnswer()
+                            ? envelope.toBuilder()
+                                    .setAnswer(envelope.getAnswer().toBuilder()
+                                            .clearCommitted()
+                                            .clearEffective())
+                                    .build()
+                            : message);
         }
     },
 
@@ -215,7 +232,9 @@ enum Bugs implements Plant {
 
         @Override
         public void listen(Topic topic, Receiver newReceiver) {
-            receiver = newReceiver;
+            if (topic == Topic.REPLICATION) {
+                receiver = newReceiver;
+            }
             network.listen(topic, newReceiver);
         }
     }

@@ -122,7 +122,7 @@ class KnownFailuresTest {
             List<Exchange> orders = shop.sell(1);
             assertThat(shop.read(orders)).anyMatch(order -> order.getStatus().equals("pending"));
 
-            shop.world.plan.nodeNumbers().forEach(node -> shop.world.fleet.stepClock(node, hours));
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, hours));
             shop.world.providers.put(PAYMENT, "faults", "[]");
             shop.idle(5);
 
@@ -133,7 +133,7 @@ class KnownFailuresTest {
                                     .setPlace(first.getPlace()))
                             .getReplayed())
                     .isTrue();
-            shop.world.plan.nodeNumbers().forEach(node -> shop.world.fleet.stepClock(node, -hours));
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -hours));
         });
     }
 

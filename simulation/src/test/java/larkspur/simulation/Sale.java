@@ -49,18 +49,14 @@ final class Sale {
 
     /** Runs the script on three nodes with the default limits, and then has every promise judged. */
     static void run(int shards, int rate, Consumer<Sale> script) {
-        Plan plan = new Plan(
-                3,
+        Plan plan = Plan.scripted(
+                List.of("", "", ""),
                 shards,
-                Map.of(),
                 5_000_000,
                 Duration.ofMinutes(15),
                 Duration.ofSeconds(10),
                 Limits.PRODUCTION,
-                CUSTOMERS,
-                0,
-                Duration.ZERO,
-                List.of());
+                CUSTOMERS);
         SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
             world.simulation.runUntil(
                     () -> world.fleet.leaders().leftIn(Leaders.UNDER_WAY).isEmpty(), Duration.ofMinutes(1));

@@ -47,7 +47,9 @@ class SeedsTest {
     /** What a seed means shifts as the code changes, so each bug that one found also has a scripted test. */
     @ParameterizedTest
     @ValueSource(
-            longs = {328, 421, 625, 954, 1216, 1623, 2010, 5680, 6932, 13663, 14373, 15238, 15619, 17915, 18490, 130396
+            longs = {
+                25, 47, 64, 1305, 2195, 328, 421, 625, 954, 1216, 1623, 2010, 5680, 6932, 13663, 14373, 15238, 15619,
+                17915, 18490, 130396
             })
     void aSeedThatOnceFailedPasses(long seed) {
         assertPassed(Run.of(seed));

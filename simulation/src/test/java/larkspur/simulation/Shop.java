@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,18 +36,15 @@ final class Shop {
     }
 
     static void run(int nodes, Map<String, List<Integer>> serviceNodes, Consumer<Shop> script) {
-        Plan plan = new Plan(
-                nodes,
-                3,
-                serviceNodes,
-                BACKLOG_LIMIT,
-                RETRY_BUDGET,
-                Duration.ofSeconds(1),
-                SimulatedCluster.SMALL,
-                CUSTOMERS,
-                0,
-                Duration.ZERO,
-                List.of());
+        Plan plan = Plan.scripted(
+                        Collections.nCopies(nodes, ""),
+                        3,
+                        BACKLOG_LIMIT,
+                        RETRY_BUDGET,
+                        Duration.ofSeconds(1),
+                        SimulatedCluster.SMALL,
+                        CUSTOMERS)
+                .with(serviceNodes, List.of());
         SeedsTest.assertPassed(Run.of(1, plan, Plant.NONE, world -> {
             Shop shop = new Shop(world);
             shop.awaitNodes();
@@ -57,14 +55,14 @@ final class Shop {
     /** Long enough for each shard to go back to its first node, too. */
     void awaitNodes() {
         world.simulation.runUntil(
-                () -> world.plan.nodeNumbers().stream().allMatch(world.fleet::isReady),
+                () -> world.plan.founders().stream().allMatch(world.fleet::isReady),
                 Duration.ofSeconds(PATIENCE_SECONDS));
         idle(5);
     }
 
     /** A rolling restart onto a build whose payment handler throws on one customer's orders, or onto a fixed one. */
     void deploy(boolean poisoned) {
-        for (int node : world.plan.nodeNumbers()) {
+        for (int node : world.plan.founders()) {
             world.fleet.deploy(node, poisoned);
             awaitNodes();
         }

@@ -1,0 +1,249 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import larkspur.api.Topology;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Profile;
+import larkspur.directory.v1.Seat;
+import larkspur.platform.Loop;
+
+/**
+ * The operator who adds, drains and buries nodes. It goes by what a node at random tells it, and asks again until that shows
+ * what it wants.
+ */
+final class Caretaker {
+    private static final Duration ROUND = Duration.ofMillis(500);
+    /** Longer than a node takes to answer a command, unless it has stopped. */
+    private static final Duration PATIENCE = Duration.ofSeconds(12);
+
+    private static final Duration LONG_WITHOUT_LEADER = Duration.ofSeconds(20);
+
+    /** What is to become of a node. */
+    enum Wish {
+        ACTIVE,
+        DRAINED,
+        /** Drained, and then switched off as soon as a node says that it may be. */
+        SWITCHED_OFF,
+        /** It is destroyed, and nothing is done about that unless the cluster can't go on by itself. */
+        FORGOTTEN,
+        GONE
+    }
+
+    private final Loop loop;
+    private final Dice dice;
+    private final Story story;
+    private final Fleet fleet;
+    private final SortedMap<Integer, Wish> wishes = new TreeMap<>();
+    /** With the member that each asked last. */
+    private final Map<Profile, Integer> applicants = new LinkedHashMap<>();
+    /** The nodes and applicants whose commands are on their way. */
+    private final Map<Object, Loop.Timer> awaited = new LinkedHashMap<>();
+
+    private int applications;
+    private long allLedAtNanos;
+
+    Caretaker(Loop loop, Dice dice, Story story, Fleet fleet) {
+        this.loop = loop;
+        this.dice = dice;
+        this.story = story;
+        this.fleet = fleet;
+        loop.schedule(ROUND, this::makeRound);
+    }
+
+    /** Starts a new node that is like this one: in its zone, and for its services. */
+    void addLike(Profile model) {
+        String host = "joiner" + applications++ + ".invalid";
+        applicants.put(
+                model.toBuilder()
+                        .setUrl("http://" + host + ":8080")
+                        .setPeer(host + ":8180")
+                        .build(),
+                0);
+    }
+
+    void wish(int node, Wish wish) {
+        wishes.put(node, wish);
+    }
+
+    Wish wishFor(int node) {
+        return wishes.getOrDefault(node, Wish.ACTIVE);
+    }
+
+    /** What it has asked for and not yet got, in words. */
+    List<String> unfinished() {
+        List<String> left = new ArrayList<>();
+        applicants.keySet().forEach(profile -> left.add(profile.getUrl() + " has not joined"));
+        awaited.keySet().forEach(_ -> left.add("a command is on its way"));
+        List<Seat> seats = fleet.newestMap().seats();
+        wishes.forEach((node, wish) -> {
+            Seat.State state = seats.get(node).getState();
+            boolean granted = switch (wish) {
+                case ACTIVE -> state == Seat.State.ACTIVE;
+                case DRAINED -> state == Seat.State.DRAINING;
+                case SWITCHED_OFF -> state == Seat.State.DRAINING && !fleet.isInService(node);
+                case FORGOTTEN -> state == Seat.State.LOST || state == Seat.State.DRAINING;
+                case GONE -> state == Seat.State.GONE;
+            };
+            if (!granted) {
+                left.add("node " + node + " is " + state + ", and should be " + wish);
+            }
+        });
+        return left;
+    }
+
+    private void makeRound() {
+        loop.schedule(ROUND, this::makeRound);
+        if (fleet.leaders().isEveryGroupLed()) {
+            allLedAtNanos = loop.nanoTime();
+        }
+        if (applicants.isEmpty() && wishes.isEmpty()) {
+            return;
+        }
+        List<Integer> up = fleet.inService().stream().filter(fleet::isAlive).toList();
+        if (up.isEmpty()) {
+            return;
+        }
+        List.copyOf(applicants.keySet()).forEach(profile -> apply(profile, dice.pick(up)));
+        int through = dice.pick(up);
+        for (Topology.Node node : fleet.node(through).cluster().topology().nodes()) {
+            if (wishes.containsKey(node.id()) && !awaited.containsKey(node.id())) {
+                tend(node.id(), node.state(), through);
+            }
+        }
+    }
+
+    /** As a node's reception does: a URL that its map knows is given its number and that map. */
+    private void apply(Profile profile, int anyMember) {
+        int member = awaited.containsKey(profile) ? Objects.requireNonNull(applicants.get(profile)) : anyMember;
+        Optional<Seat> seat = fleet.map(member).seatAt(profile.getUrl());
+        if (seat.isPresent()) {
+            applicants.remove(profile);
+            story.tell("node " + seat.get().getNode() + " joins, in zone '" + profile.getZone() + "'");
+            story.count("nodes that joined", 1);
+            fleet.add(seat.get().getNode(), profile, fleet.map(member).since(0));
+        } else if (!awaited.containsKey(profile)) {
+            applicants.put(profile, member);
+            Runnable answered = await(profile);
+            on(
+                    member,
+                    () -> fleet.node(member)
+                            .directory()
+                            .submit(Command.newBuilder().setJoin(profile), _ -> answered.run()));
+        }
+    }
+
+    private void tend(int node, Topology.State state, int through) {
+        boolean draining = state == Topology.State.DRAINING || state == Topology.State.DRAINED;
+        switch (wishFor(node)) {
+            case ACTIVE -> {
+                if (draining) {
+                    act(node, Topology.Action.RESUME, through);
+                }
+            }
+            case DRAINED, SWITCHED_OFF -> {
+                if (!draining) {
+                    act(node, Topology.Action.DRAIN, through);
+                } else if (wishFor(node) == Wish.SWITCHED_OFF
+                        && fleet.isInService(node)
+                        && isDrained(node, state, through)) {
+                    story.tell("node " + node + " is drained, and is switched off");
+                    story.count("nodes switched off", 1);
+                    fleet.retire(node);
+                } else if (lacksRoomFor(node)) {
+                    addLike(fleet.profile(node));
+                }
+            }
+            case FORGOTTEN -> {
+                if (isMissed(node)) {
+                    wish(node, Wish.GONE);
+                }
+            }
+            case GONE -> {
+                if (state != Topology.State.GONE) {
+                    act(node, Topology.Action.DECLARE_GONE, through);
+                }
+            }
+        }
+    }
+
+    /** The directory refuses a drain for which there is no room, but it may have counted on a node that was destroyed. */
+    private boolean lacksRoomFor(int node) {
+        if (!applicants.isEmpty() || !(wishes.containsValue(Wish.FORGOTTEN) || wishes.containsValue(Wish.GONE))) {
+            return false;
+        }
+        List<Profile> staying = fleet.inService().stream()
+                .filter(other -> wishFor(other) == Wish.ACTIVE)
+                .map(fleet::profile)
+                .toList();
+        return staying.size() < Layout.COPIES
+                || fleet.profile(node).getServicesList().stream()
+                        .anyMatch(service -> staying.stream()
+                                        .filter(other -> other.getServicesList().contains(service))
+                                        .count()
+                                < Layout.COPIES);
+    }
+
+    /** An old map may show an earlier drain, which was then called off. */
+    private boolean isDrained(int node, Topology.State state, int through) {
+        return state == Topology.State.DRAINED
+                && fleet.map(through)
+                        .seats()
+                        .get(node)
+                        .equals(fleet.newestMap().seats().get(node));
+    }
+
+    /** A replica says that it waits for the node, or a group has had no leader for longer than any fault lasts. */
+    private boolean isMissed(int node) {
+        return fleet.inService().stream()
+                        .filter(fleet::isAlive)
+                        .flatMap(other -> fleet.replicas(other).stream())
+                        .anyMatch(replica -> replica.waitingFor().contains(node))
+                || loop.nanoTime() - allLedAtNanos > LONG_WITHOUT_LEADER.toNanos();
+    }
+
+    private void act(int node, Topology.Action action, int through) {
+        story.tell("an operator asks node " + through + " to " + action + " node " + node);
+        Runnable answered = await(node);
+        Wish wish = wishFor(node);
+        on(
+                through,
+                () -> fleet.node(through).cluster().act(node, action, result -> {
+                    answered.run();
+                    story.tell(action + " of node " + node + ": " + result);
+                    story.count(action + " answered " + result.getClass().getSimpleName(), 1);
+                    if (result instanceof Topology.Refused && wishFor(node) == wish) {
+                        loop.execute(() -> giveUp(node, action));
+                    }
+                }));
+    }
+
+    /** Does as the refusal says. */
+    private void giveUp(int node, Topology.Action action) {
+        if (action == Topology.Action.DECLARE_GONE) {
+            story.tell("node " + node + " is rebuilt with an empty disk");
+            fleet.rebuild(node);
+        }
+        wish(node, fleet.isInService(node) ? Wish.ACTIVE : Wish.FORGOTTEN);
+    }
+
+    private Runnable await(Object subject) {
+        Loop.Timer patience = loop.schedule(PATIENCE, () -> awaited.remove(subject));
+        awaited.put(subject, patience);
+        return () -> {
+            patience.cancel();
+            awaited.remove(subject, patience);
+        };
+    }
+
+    private void on(int node, Runnable task) {
+        fleet.cluster().process(node).loop().execute(task);
+    }
+}

@@ -1,0 +1,136 @@
+package larkspur.simulation;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import larkspur.directory.Atlas;
+import larkspur.directory.Berths;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Seat;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.storage.StoreFolder;
+
+/** Judges where a cluster at rest keeps its replicas and leaders, by what the nodes hold and not only by what the map says. */
+final class Layout {
+    static final int COPIES = 3;
+
+    private final Plan plan;
+    private final Fleet fleet;
+    private final Atlas map;
+    private final Map<StoreId, Set<Integer>> holders = new HashMap<>();
+    private final List<String> flaws = new ArrayList<>();
+
+    private Layout(Plan plan, Fleet fleet) {
+        this.plan = plan;
+        this.fleet = fleet;
+        this.map = fleet.newestMap();
+    }
+
+    /** What is not yet as it should be, in words. */
+    static List<String> flaws(Plan plan, Fleet fleet) {
+        Layout layout = new Layout(plan, fleet);
+        fleet.inService().forEach(layout::visit);
+        layout.map.berths().stream()
+                .collect(groupingBy(Berth::getService, TreeMap::new, toList()))
+                .forEach(layout::judgeService);
+        return layout.flaws;
+    }
+
+    private void visit(int node) {
+        if (!fleet.isAlive(node)) {
+            flaws.add("node " + node + " is down");
+        }
+        if (fleet.map(node).version() < map.version()) {
+            flaws.add("node " + node + " has an old map");
+        }
+        Set<String> folders = new TreeSet<>(StoreFolder.stores(fleet.cluster().disk(node)));
+        for (Stores.ReplicaStatus replica : fleet.replicas(node)) {
+            holders.computeIfAbsent(replica.id(), _ -> new TreeSet<>()).add(node);
+            folders.remove(replica.id().toString());
+            if (!replica.ready()
+                    || !replica.members().equals(map.berth(replica.id()).getRecorded())) {
+                flaws.add("node " + node + " has " + replica);
+            }
+        }
+        folders.forEach(folder -> flaws.add("node " + node + " still has the folder of " + folder));
+    }
+
+    private void judgeService(String service, List<Berth> berths) {
+        List<Integer> pool = map.seats().stream()
+                .filter(seat -> seat.getState() == Seat.State.ACTIVE
+                        && (!plan.serviceNodes().containsKey(service)
+                                || seat.getProfile().getServicesList().contains(service)))
+                .map(Seat::getNode)
+                .toList();
+        List<Integer> silent =
+                pool.stream().filter(node -> !fleet.isInService(node)).toList();
+        if (!silent.isEmpty()) {
+            flaws.add("nodes " + silent + " are off, and still count as active");
+            return;
+        }
+        long zones = Math.min(COPIES, zonesOf(pool));
+        berths.forEach(berth -> judgeGroup(berth, pool, zones));
+
+        Map<Integer, Integer> replicas = new HashMap<>();
+        Map<Integer, Integer> leaders = new TreeMap<>();
+        for (Berth berth : berths) {
+            berth.getTargetList().forEach(node -> replicas.merge(node, 1, Integer::sum));
+            leaders.merge(berth.getTarget(0), 1, Integer::sum);
+        }
+        if (Collections.max(leaders.values()) > Math.ceilDiv(berths.size(), pool.size())) {
+            flaws.add("the leaders of " + service + " are uneven among " + pool.size() + " nodes: " + leaders);
+        }
+        // Zones come before an even count, so only the nodes of one zone are compared.
+        pool.stream()
+                .collect(groupingBy(node -> fleet.profile(node).getZone(), TreeMap::new, toList()))
+                .forEach((zone, nodes) -> {
+                    List<Integer> counts = nodes.stream()
+                            .map(node -> replicas.getOrDefault(node, 0))
+                            .toList();
+                    if (Collections.max(counts) > Collections.min(counts) + 1) {
+                        flaws.add("nodes " + nodes + " of zone '" + zone + "' hold " + counts + " replicas of "
+                                + service);
+                    }
+                });
+    }
+
+    private void judgeGroup(Berth berth, List<Integer> pool, long zones) {
+        StoreId group = Berths.idOf(berth);
+        List<Integer> target = berth.getTargetList();
+        Set<Integer> held = holders.getOrDefault(group, Set.of());
+        if (berth.getUnfinished() || !Berths.isOnTarget(berth) || !held.equals(Set.copyOf(target))) {
+            flaws.add("%s is held by %s with voters %s, and its target%s is %s"
+                    .formatted(
+                            group,
+                            held,
+                            berth.getRecorded().getVotersList(),
+                            berth.getUnfinished() ? " for now" : "",
+                            target));
+        } else if (target.size() != COPIES || !pool.containsAll(target) || zonesOf(target) != zones) {
+            flaws.add(group + " is on nodes " + target + ", and not on three active ones in " + zones + " zones");
+        } else {
+            Stores.Leadership leader = fleet.cluster().stores(target.getFirst()).leadership(group);
+            if (leader == null || leader.node() != target.getFirst()) {
+                flaws.add(group + " is not led by node " + target.getFirst());
+            }
+        }
+    }
+
+    /** A node that names no zone is one by itself. */
+    private long zonesOf(List<Integer> nodes) {
+        return nodes.stream()
+                .map(fleet::profile)
+                .map(profile -> profile.getZone().isEmpty() ? profile.getUrl() : profile.getZone())
+                .distinct()
+                .count();
+    }
+}

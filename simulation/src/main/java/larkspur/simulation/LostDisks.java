@@ -1,0 +1,94 @@
+package larkspur.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.directory.Berths;
+import larkspur.directory.v1.Berth;
+import larkspur.platform.Disk;
+import larkspur.replication.Memberships;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.testkit.SimulatedDisk;
+
+/** Keeps the faults to what the promises cover: one lost disk at a time. */
+final class LostDisks {
+    private static final int NOBODY = -1;
+
+    private final Fleet fleet;
+    private int last = NOBODY;
+    private long mapVersionThen;
+
+    LostDisks(Fleet fleet) {
+        this.fleet = fleet;
+    }
+
+    /** Kills the node so that its disk can be lost, or returns false while the last loss has not been made good. */
+    boolean take(int node) {
+        if (last != NOBODY && last != node && !isMadeGood()) {
+            return false;
+        }
+        last = node;
+        mapVersionThen = Math.max(mapVersionThen, fleet.newestMap().version());
+        fleet.cluster().kill(node);
+        return true;
+    }
+
+    /** Flips one bit of one file, more often near its start since a log's segment ends in unused space. */
+    static String damage(SimulatedDisk disk, Dice dice) {
+        List<String> files = new ArrayList<>();
+        Stream.of("log", "map", "stores").forEach(folder -> collect(disk, folder, files));
+        if (files.isEmpty()) {
+            return "nothing";
+        }
+        String path = dice.pick(files);
+        try (Disk.File file = disk.open(path)) {
+            // Only what was synced is sure to be there.
+            file.sync();
+            int offset = dice.below(1 + dice.below((int) file.size()));
+            disk.flipBit(path, offset);
+            return "byte " + offset + " of " + path;
+        }
+    }
+
+    private static void collect(Disk disk, String folder, List<String> files) {
+        for (String name : disk.list(folder)) {
+            String path = folder + "/" + name;
+            if (!disk.list(path).isEmpty()) {
+                collect(disk, path, files);
+                continue;
+            }
+            try (Disk.File file = disk.open(path)) {
+                if (file.size() > 0) {
+                    files.add(path);
+                }
+            }
+        }
+    }
+
+    /** It has its map back, and a ready replica of every group that anybody counts it in. */
+    private boolean isMadeGood() {
+        if (!fleet.isInService(last)) {
+            return groupsThatCountIt().findAny().isEmpty();
+        }
+        List<StoreId> held =
+                fleet.replicas(last).stream().map(Stores.ReplicaStatus::id).toList();
+        return fleet.isReady(last)
+                && fleet.map(last).version() >= mapVersionThen
+                && groupsThatCountIt().allMatch(held::contains);
+    }
+
+    private Stream<StoreId> groupsThatCountIt() {
+        return fleet.newestMap().berths().stream().filter(this::counts).map(Berths::idOf);
+    }
+
+    private boolean counts(Berth berth) {
+        return Berths.nodesOf(berth).contains(last)
+                || fleet.inService().stream()
+                        .flatMap(node -> fleet.replicas(node).stream())
+                        .filter(replica -> replica.id().equals(Berths.idOf(berth)))
+                        .map(Stores.ReplicaStatus::members)
+                        .anyMatch(members -> Memberships.isLater(members, berth.getRecorded())
+                                && Memberships.includes(members, last));
+    }
+}
