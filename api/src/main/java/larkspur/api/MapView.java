@@ -3,6 +3,7 @@ package larkspur.api;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 
@@ -61,7 +62,8 @@ final class MapView {
     void writeMoves(JsonGenerator json) {
         List<Topology.Group> unsettled = map.groups().stream()
                 .filter(group -> condition(group) != Condition.SETTLED)
-                .sorted(Comparator.comparing(this::condition))
+                .sorted(Comparator.comparing(this::condition)
+                        .thenComparing(group -> Set.copyOf(group.voters()).equals(Set.copyOf(group.target()))))
                 .toList();
         json.writeObjectPropertyStart("moves").writeNumberProperty("version", map.version());
         for (Condition kind : List.of(Condition.MOVING, Condition.REPAIRING, Condition.DEGRADED)) {

@@ -40,8 +40,6 @@ final class ChaosCommand implements Callable<Integer> {
     private static final int SEEDS = 1_000_000;
     /** Within the length of some faults, so that repairs begin and are overtaken by a node's return. */
     private static final String REPAIR_AFTER = "8s";
-    /** Shows that orders flow, before the next fault takes the blame for a stall. */
-    private static final Duration CALM = Duration.ofSeconds(3);
 
     @Spec
     private CommandSpec spec;
@@ -116,7 +114,7 @@ final class ChaosCommand implements Callable<Integer> {
             cluster.up(out);
             var fleet = new Fleet(cluster);
             List<Instant> times = play(schedule, new Havoc(cluster, fleet, cables), dir, out);
-            reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), out);
+            reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), fleet, out);
 
             out.println();
             Process verify = Launcher.larkspur("verify", "--dir=" + dir)
@@ -126,9 +124,6 @@ final class ChaosCommand implements Callable<Integer> {
                 fleet.pause(Duration.ofMillis(100));
             }
             out.println();
-            if (fleet.restarts() > 0) {
-                out.printf("Halts of a node with a damaged disk, each followed by a restart: %d%n", fleet.restarts());
-            }
             fleet.surprises().forEach(out::println);
             boolean passed = verify.exitValue() == 0 && fleet.surprises().isEmpty();
             scratch.keep(keep || !passed);
@@ -156,14 +151,12 @@ final class ChaosCommand implements Callable<Integer> {
                         || api.get("/v1/cluster").at("/backlog/accepted").asLong() > 0);
         out.printf("Offering %,d orders a second of `flash`.%n%n", rate);
         havoc.awaitRest();
-        fleet.pause(CALM);
         List<Instant> times = new ArrayList<>(List.of(Instant.now()));
         for (Blow blow : schedule) {
             out.printf(
                     "%4d s  %d. %s%n",
                     Duration.between(times.getFirst(), times.getLast()).toSeconds(), times.size(), blow.describe());
             havoc.deal(blow);
-            fleet.pause(CALM);
             times.add(Instant.now());
             if (!load.isAlive()) {
                 throw new Failure("the load has ended early; see " + log);
@@ -175,8 +168,8 @@ final class ChaosCommand implements Callable<Integer> {
     }
 
     private static void reportStalls(
-            List<Blow> schedule, List<Instant> times, List<Stalls.Stall> all, PrintWriter out) {
-        var table = new Table("#", "FAULT", "LONGEST STALL OF ACCEPTS", "SHARDS THAT STALLED OVER 0.5 s");
+            List<Blow> schedule, List<Instant> times, List<Stalls.Stall> all, Fleet fleet, PrintWriter out) {
+        var table = new Table("#", "FAULT", "LONGEST STALL OF ACCEPTS", "SHARDS OVER 0.5 s", "HALTS ON A BAD CHECKSUM");
         for (int i = 0; i < schedule.size(); i++) {
             List<Stalls.Stall> stalls = Stalls.beginningIn(all, times.get(i), times.get(i + 1));
             table.add(
@@ -191,7 +184,8 @@ final class ChaosCommand implements Callable<Integer> {
                             .filter(stall -> stall.length().compareTo(Stalls.NOTICED) > 0)
                             .map(Stalls.Stall::shard)
                             .distinct()
-                            .count());
+                            .count(),
+                    fleet.halts(times.get(i), times.get(i + 1)));
         }
         out.println();
         table.print(out);

@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ final class Fleet {
     private final Map<Integer, ProcessHandle> running = new TreeMap<>();
     private final Set<Integer> damaged = new HashSet<>();
     private final List<String> surprises = new ArrayList<>();
-    private int restarts;
+    private final List<Instant> halts = new ArrayList<>();
 
     /** Something that is waited for. */
     interface Condition {
@@ -95,9 +96,11 @@ final class Fleet {
         await(what, PATIENCE, condition);
     }
 
-    /** How often a node with a damaged disk halted, and was started again. */
-    int restarts() {
-        return restarts;
+    /** How often in this time a node with a damaged disk halted, and was started again. */
+    long halts(Instant from, Instant until) {
+        return halts.stream()
+                .filter(at -> !at.isBefore(from) && at.isBefore(until))
+                .count();
     }
 
     /** Each time that a node with a sound disk exited by itself. */
@@ -121,7 +124,7 @@ final class Fleet {
                 Member node = cluster.node(entry.getKey());
                 String lastWords = node.lastWords(0);
                 if (damaged.contains(entry.getKey())) {
-                    restarts++;
+                    halts.add(Instant.now());
                 } else {
                     surprises.add(node.name() + " exited by itself: " + lastWords);
                 }

@@ -20,6 +20,9 @@ record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
             .map("{\"fault\": \"%s\", \"share\": 0.03}"::formatted)
             .collect(Collectors.joining(", ", "[", ", {\"fault\": \"reset\", \"share\": 0.002}]"));
 
+    /** Shows that orders flow, before the next fault takes the blame for a stall. */
+    private static final Duration CALM = Duration.ofSeconds(3);
+
     /** Long enough for two nodes to start, elect a leader and answer shoppers, if they wrongly could. */
     private static final Duration WITHOUT_WITNESS = Duration.ofSeconds(8);
 
@@ -28,8 +31,15 @@ record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
         awaitRest();
     }
 
-    /** A blow to a node that leads nothing would be too easy to survive. */
     void awaitRest() throws IOException, InterruptedException {
+        awaitBalance();
+        fleet.pause(CALM);
+        // A node with damaged rows may have halted meanwhile.
+        awaitBalance();
+    }
+
+    /** A blow to a node that leads nothing would be too easy to survive. */
+    private void awaitBalance() throws IOException, InterruptedException {
         Api api = cluster.api();
         fleet.await("every node to lead its share again", () -> {
             fleet.awaitReady();

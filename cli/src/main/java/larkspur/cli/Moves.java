@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -37,16 +38,27 @@ record Moves(JsonNode json) {
                         .flatMap(List::stream)
                         .collect(Collectors.joining("; ")));
         var table = new Table("GROUP", "STATE", "VOTERS", "CATCHING UP", "TARGET");
-        json.path("groups")
+        List<JsonNode> shown = json.path("groups")
                 .valueStream()
+                .filter(group -> !awaitsItsTurn(group))
                 .limit(MOST_SHOWN)
-                .forEach(group -> table.add(
-                        name(group),
-                        group.path("state"),
-                        nodes(group, "voters"),
-                        nodes(group, "learners"),
-                        nodes(group, "target")));
-        table.print(out);
+                .toList();
+        shown.forEach(group -> table.add(
+                name(group),
+                group.path("state"),
+                nodes(group, "voters"),
+                nodes(group, "learners"),
+                nodes(group, "target")));
+        if (!shown.isEmpty()) {
+            table.print(out);
+        }
+    }
+
+    private static boolean awaitsItsTurn(JsonNode group) {
+        return group.path("state").asString().equals("moving")
+                && group.path("learners").isEmpty()
+                && Set.copyOf(group.path("voters").values())
+                        .equals(Set.copyOf(group.path("target").values()));
     }
 
     private List<String> count(String field, String phrase) {

@@ -45,15 +45,17 @@ record Roll(JsonNode json) {
     /** Returns when these nodes hold nothing. */
     static Roll drain(Api api, List<Integer> nodes, PrintWriter out) throws InterruptedException {
         for (int node : nodes) {
-            act(api, node, "drain");
-            out.printf("Node %d is draining, even if you leave. To stop that: larkspur nodes resume %1$d%n", node);
+            if (act(api, node, "drain").path("state").asString().equals("draining")) {
+                out.printf("Node %d is draining, even if you leave. To stop that: larkspur nodes resume %1$d%n", node);
+            }
         }
         // Another node's map may be older, and not yet show the drain.
         long since = read(api).moves().version();
         return follow(
                 api,
                 roll -> nodes.stream().allMatch(node -> roll.isDrained(node, since)),
-                roll -> "Draining: " + roll.holdings(nodes),
+                roll -> "Replicas left: "
+                        + Table.few(nodes.stream().map(id -> "%,d on node %d".formatted(roll.holds(id), id))),
                 out);
     }
 
@@ -76,10 +78,6 @@ record Roll(JsonNode json) {
     /** Empty if there is no such node. */
     String state(int id) {
         return node(id).path("state").asString("");
-    }
-
-    String holdings(List<Integer> nodes) {
-        return Table.few(nodes.stream().map(id -> "node %d holds %,d replicas".formatted(id, holds(id))));
     }
 
     private boolean isDrained(int id, long since) {

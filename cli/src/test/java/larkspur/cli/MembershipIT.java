@@ -36,7 +36,7 @@ class MembershipIT {
                 assertThat(cluster.file().path("nodes")).hasSize(5);
 
                 assertThat(cluster.run("up", "--nodes=3").succeeded().out())
-                        .containsSubsequence("Draining", "Node 4 is drained and stopped");
+                        .containsSubsequence("Replicas left", "Node 4 is drained and stopped");
                 assertThat(cluster.running()).hasSize(3 + 2);
                 assertThat(states(cluster)).containsExactly("active", "active", "active", "drained", "drained");
             } finally {

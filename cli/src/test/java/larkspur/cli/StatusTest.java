@@ -1,0 +1,37 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StatusTest {
+    @Test
+    void aThousandNodesFitOnAScreenThatShowsTheOneInTrouble() {
+        String nodes = IntStream.range(0, 1000)
+                .mapToObj(id -> """
+            {"id": %d, "url": "http://n", "state": "%s", "up": %b, "ready": %3$b, "replicas": [],
+             "gates": [{"provider": "payment", "down_operations": []}, {"provider": "warehouse", "down_operations": []}]}""".formatted(id, id == 700 ? "lost" : "active", id != 700))
+                .collect(Collectors.joining(","));
+        var text = new StringWriter();
+
+        StatusCommand.describe(
+                Json.MAPPER.readTree(
+                        """
+                {"nodes": [%s], "backlog": {"unanswered_shards": %s},
+                 "moves": {"moving": 1, "repairing": 1, "degraded": 0, "groups": [
+                   {"service": "orders", "shard": 5, "state": "repairing", "voters": [1, 2], "learners": [3], "target": [1, 2, 3]},
+                   {"service": "orders", "shard": 6, "state": "moving", "voters": [1, 2, 3], "learners": [], "target": [2, 1, 3]}]}}
+                """.formatted(nodes, IntStream.range(0, 500).boxed().toList())),
+                new PrintWriter(text));
+
+        assertThat(text.toString())
+                .containsPattern("700 .* down, lost")
+                .contains("999 nodes are ready", "and 494 more", "1 moving; 1 being repaired", "orders-5")
+                .doesNotContain("orders-6");
+        assertThat(text.toString().lines()).hasSizeLessThan(24);
+    }
+}
