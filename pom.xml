@@ -24,9 +24,11 @@
     <module>services/shipping</module>
     <module>providers</module>
     <module>api</module>
+    <module>pages</module>
     <module>node</module>
     <module>simulators</module>
     <module>client</module>
+    <module>shop</module>
     <module>load</module>
     <module>verify</module>
     <module>simulation</module>

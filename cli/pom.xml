@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
+      <artifactId>shop</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
       <artifactId>load</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -18,9 +18,11 @@ record ClusterFile(
         int format,
         @JsonProperty(required = true) String storefrontKey,
         @JsonProperty(required = true) String operatorKey,
+        String tokenKey,
         @JsonProperty(required = true) String clusterSecret,
         URI paymentUrl,
         URI warehouseUrl,
+        URI shopUrl,
         @JsonProperty(required = true) List<Entry> nodes,
         List<Entry> simulators,
         @JsonProperty(required = true) ClusterPlan settings) {

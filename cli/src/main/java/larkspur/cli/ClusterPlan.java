@@ -18,7 +18,7 @@ import larkspur.node.NodeSettings;
 
 /**
  * The shape of a cluster on one machine. Node N has the ports {@code port + N} and {@code port + 100 + N}, and the
- * simulators have the last two of the 200.
+ * simulators have the last two of the 200. The demo shop has the one before the first peer port.
  *
  * @param founders how many nodes it was created with. Those with higher numbers have joined
  * @param members the numbers of the nodes that should be running
@@ -96,6 +96,10 @@ record ClusterPlan(
 
     URI warehouseUrl() {
         return url(PORTS - 1);
+    }
+
+    URI shopUrl() {
+        return url(NodeSettings.PEER_PORT_OFFSET - 1);
     }
 
     URI url(int offset) {

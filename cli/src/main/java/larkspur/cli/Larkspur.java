@@ -13,6 +13,7 @@ import java.util.Objects;
 import larkspur.load.DurationConverter;
 import larkspur.load.LoadCommand;
 import larkspur.node.NodeCommand;
+import larkspur.shop.ShopCommand;
 import larkspur.simulators.SimulateCommand;
 import larkspur.verify.VerifyCommand;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             ChaosCommand.class,
             NodeCommand.class,
             SimulateCommand.class,
+            ShopCommand.class,
             CommandLine.HelpCommand.class
         })
 public final class Larkspur {

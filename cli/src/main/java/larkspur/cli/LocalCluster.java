@@ -27,6 +27,7 @@ final class LocalCluster {
     private final Path dir;
     private final String storefrontKey;
     private final String operatorKey;
+    private final String tokenKey;
     private final String clusterSecret;
     private ClusterPlan plan;
 
@@ -36,6 +37,7 @@ final class LocalCluster {
         this.plan = plan;
         storefrontKey = stored.map(ClusterFile::storefrontKey).orElseGet(() -> secret("storefront"));
         operatorKey = stored.map(ClusterFile::operatorKey).orElseGet(() -> secret("operator"));
+        tokenKey = stored.map(ClusterFile::tokenKey).orElseGet(() -> secret("token"));
         clusterSecret = stored.map(ClusterFile::clusterSecret).orElseGet(() -> secret("cluster"));
     }
 
@@ -126,6 +128,31 @@ final class LocalCluster {
         save();
     }
 
+    /** Starts the demo shop unless it runs, and returns once it answers. The cluster must be up. */
+    void openShop() throws IOException, InterruptedException {
+        URI url = plan.shopUrl();
+        var shop = new Member(
+                dir,
+                Member.SHOP,
+                url,
+                List.of(url.getPort()),
+                List.of(
+                        "shop",
+                        "--config=" + secretsFile(),
+                        "--port=" + url.getPort(),
+                        "--nodes=" + list(plan.nodeUrls().stream()),
+                        "--payment-url=" + plan.paymentUrl(),
+                        "--warehouse-url=" + plan.warehouseUrl()));
+        if (shop.process().isEmpty()) {
+            shop.requireFreePorts();
+            try (var startup = new Startup(List.of())) {
+                startup.start(shop);
+                require(() -> Optional.of("the shop does not answer").filter(_ -> !Api.isOk(url)), startup);
+                startup.keep();
+            }
+        }
+    }
+
     /** Takes a node out of cluster.json. Its folder stays. */
     void retire(int id) throws IOException {
         plan = plan.without(id);
@@ -200,9 +227,11 @@ final class LocalCluster {
                         ClusterFile.FORMAT,
                         storefrontKey,
                         operatorKey,
+                        tokenKey,
                         clusterSecret,
                         plan.paymentUrl(),
                         plan.warehouseUrl(),
+                        plan.shopUrl(),
                         nodes().stream().map(Member::entry).toList(),
                         simulators().stream().map(Member::entry).toList(),
                         plan)
@@ -242,6 +271,7 @@ final class LocalCluster {
         return Map.of(
                 "LARKSPUR_STOREFRONT_KEY", storefrontKey,
                 "LARKSPUR_OPERATOR_KEY", operatorKey,
+                "LARKSPUR_TOKEN_KEY", tokenKey,
                 "LARKSPUR_CLUSTER_SECRET", clusterSecret);
     }
 

@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** One process of a local cluster: a node or a simulator. Its pid file and log lie outside its data, and outlast it. */
+/** One process of a local cluster: a node, a simulator or the shop. Its pid file and log lie outside its data, and outlast it. */
 record Member(Path clusterDir, String name, URI url, List<Integer> ports, List<String> options) {
+    /** The one member that has no data. */
+    static final String SHOP = "shop";
+
     static Path pidFolder(Path clusterDir) {
         return clusterDir.resolve("pids");
     }
@@ -35,13 +38,10 @@ record Member(Path clusterDir, String name, URI url, List<Integer> ports, List<S
     }
 
     List<String> arguments() {
-        return Stream.concat(
-                        options.stream(),
-                        Stream.of(
-                                "--data-dir",
-                                dataDir().toString(),
-                                "--pid-file",
-                                pidFile().toString()))
+        List<String> data =
+                name.equals(SHOP) ? List.of() : List.of("--data-dir", dataDir().toString());
+        return Stream.of(options, data, List.of("--pid-file", pidFile().toString()))
+                .flatMap(List::stream)
                 .toList();
     }
 

@@ -14,6 +14,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.node.ClusterSettings;
+import larkspur.pages.Pages;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Spec;
         name = "up",
         sortOptions = false,
         description = {
-            "Start a cluster and both simulators on this machine.",
+            "Start a cluster, both simulators and a demo shop on this machine.",
             "Run again, it keeps the data and settings, starts whatever is not running, and grows or shrinks to --nodes."
         })
 final class UpCommand implements Callable<Integer> {
@@ -86,6 +87,7 @@ final class UpCommand implements Callable<Integer> {
                 started.addAll(new Resizing(cluster, out).to(nodes));
             }
             report(cluster, started, out);
+            offer(cluster, out);
             stored.map(ClusterFile::settings).ifPresent(before -> reportStale(before, cluster, started, out));
         }
         return ExitCode.OK;
@@ -157,6 +159,20 @@ final class UpCommand implements Callable<Integer> {
                         started.stream().anyMatch(member::isSameAs) ? "started" : "already running"));
         table.print(out);
         out.println("Orders are accepted. The keys are in " + ClusterFile.in(dir));
+    }
+
+    /** Orders are accepted without the demo shop, so its failure is not the command's. */
+    private void offer(LocalCluster cluster, PrintWriter out) throws IOException, InterruptedException {
+        out.println();
+        try {
+            cluster.openShop();
+            out.println("Order, and break payment: " + cluster.plan().shopUrl());
+        } catch (Failure failure) {
+            out.println("There is no demo shop: " + failure.getMessage());
+        }
+        out.printf(
+                "Watch as the operator:    %s (sign in with operator_key)%n",
+                cluster.plan().nodeUrls().getFirst().resolve(Pages.CONSOLE));
     }
 
     private void reportStale(ClusterPlan before, LocalCluster cluster, List<Member> started, PrintWriter out) {

@@ -41,7 +41,7 @@ class LifecycleIT {
             cluster.run("up", "--nodes=2").failedWith("3 copies");
             cluster.run("up", "--shards=4").failedWith("24 shards");
 
-            assertThat(cluster.run("down").succeeded().out()).startsWith("Stopped 5 processes");
+            assertThat(cluster.run("down").succeeded().out()).startsWith("Stopped 6 processes");
             assertThat(cluster.running()).isEmpty();
             cluster.run("status").failedWith("no node answers");
             cluster.run("up").succeeded();

@@ -37,7 +37,7 @@ class MembershipIT {
 
                 assertThat(cluster.run("up", "--nodes=3").succeeded().out())
                         .containsSubsequence("Replicas left", "Node 4 is drained and stopped");
-                assertThat(cluster.running()).hasSize(3 + 2);
+                assertThat(cluster.running()).hasSize(3 + 2 + 1);
                 assertThat(states(cluster)).containsExactly("active", "active", "active", "drained", "drained");
             } finally {
                 load.destroy();

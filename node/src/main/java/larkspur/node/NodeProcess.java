@@ -18,6 +18,7 @@ import larkspur.api.HttpApi;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
+import larkspur.pages.Pages;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
@@ -102,13 +103,13 @@ final class NodeProcess {
                 new Reception(
                         settings,
                         node.directory(),
-                        new HttpApi(
+                        new Pages(new HttpApi(
                                 loop,
                                 node.cluster(),
                                 settings.cluster().keys(),
                                 InstantSource.system(),
                                 random,
-                                registry)));
+                                registry))));
         return stores;
     }
 

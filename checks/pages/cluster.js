@@ -1,0 +1,103 @@
+// A real cluster for the tests, handled only through what users have: the commands, cluster.json and HTTP.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { createHmac, randomInt, randomUUID } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+
+const LAUNCHER = process.env.LARKSPUR ?? fileURLToPath(new URL("../../larkspur", import.meta.url));
+
+export class Cluster {
+  dir = mkdtempSync(join(tmpdir(), "larkspur-pages-"));
+
+  get file() {
+    return JSON.parse(readFileSync(join(this.dir, "cluster.json")));
+  }
+
+  url(node) {
+    return this.file.nodes[node].url;
+  }
+
+  /** On ports below the range from which systems serve outgoing connections. Returns what `up` printed. */
+  async start() {
+    for (;;) {
+      try {
+        return await this.run("up", "--shards=3", `--port=${process.env.FIRST_PORT ?? randomInt(10_000, 19_800)}`);
+      } catch (failure) {
+        if (process.env.FIRST_PORT || !failure.stderr?.includes("can't have port")) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  async run(...words) {
+    const env = { ...process.env, LARKSPUR_JAVA_OPTS: "-XX:TieredStopAtLevel=1" };
+    return (await promisify(execFile)(LAUNCHER, [...words, "--dir", this.dir], { env })).stdout;
+  }
+
+  async remove() {
+    await this.run("down");
+    rmSync(this.dir, { recursive: true });
+  }
+
+  token(customer, seconds = 600) {
+    const claims = { sub: customer, aud: "larkspur", exp: Math.floor(Date.now() / 1000) + seconds };
+    const signed = [{ alg: "HS256" }, claims]
+      .map((part) => Buffer.from(JSON.stringify(part)).toString("base64url"))
+      .join(".");
+    return `${signed}.${createHmac("sha256", this.file.token_key).update(signed).digest("base64url")}`;
+  }
+
+  /** Sends it again under the same key until it has a decision, as a storefront does. */
+  async place(customer, { sku = "TEAPOT-1", name = "A. Shopper" } = {}) {
+    const request = {
+      method: "POST",
+      headers: {
+        authorization: `Bearer ${this.file.storefront_key}`,
+        "content-type": "application/json",
+        "idempotency-key": randomUUID(),
+      },
+      body: JSON.stringify({
+        lines: [{ sku, quantity: 2, unit_price: 1999 }],
+        currency: "USD",
+        payment_token: "tok_1",
+        ship_to: { name, line1: "1 High Street", city: "Springfield", postal_code: "12345", country: "US" },
+      }),
+    };
+    for (;;) {
+      const response = await fetch(`${this.url(1)}/v1/customers/${customer}/orders`, request);
+      const answer = await response.json();
+      if (!["overloaded", "unavailable"].includes(answer.code)) {
+        assert.equal(response.status, 202, answer.detail);
+        return answer;
+      }
+    }
+  }
+
+  async setFaults(provider, rules) {
+    assert.ok(
+      (await fetch(`${this.file[`${provider}_url`]}/sim/faults`, { method: "PUT", body: JSON.stringify(rules) })).ok,
+    );
+  }
+
+  async gatesAreOpen() {
+    const headers = { authorization: `Bearer ${this.file.operator_key}` };
+    const { nodes } = await (await fetch(`${this.url(1)}/v1/cluster`, { headers })).json();
+    return nodes.every((node) => node.up && node.gates.every((gate) => gate.down_operations.length === 0));
+  }
+
+  /** The calls that moved money for an order. */
+  async payments(order) {
+    const ledger = await (await fetch(`${this.file.payment_url}/sim/ledger?order=${order}`)).text();
+    return ledger
+      .split("\n")
+      .filter(Boolean)
+      .map((line) => JSON.parse(line))
+      .filter((call) => call.executed)
+      .map((call) => call.operation);
+  }
+}

@@ -1,0 +1,99 @@
+// The pages' reasoning, for states that a running cluster is seldom in.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { alarms, pollIntervalMs, Readings } from "../../pages/src/main/resources/larkspur/pages/console/readings.js";
+import { money } from "../../pages/src/main/resources/larkspur/pages/format.js";
+import { aboutMoney, mayChange, outlook, stepsDone } from "../../pages/src/main/resources/larkspur/pages/wording.js";
+
+const ORDER = {
+  status: "pending",
+  step: "payment",
+  hold: "none",
+  charge: "uncharged",
+  total: 1000,
+  currency: "USD",
+  history: [],
+};
+const digits = (text) => text.replace(/\D+/g, " ").trim();
+
+test("the words about money follow the charge and the hold, in every state", () => {
+  for (const status of ["pending", "stuck", "replaying", "confirmed", "rejected", "cancelled"]) {
+    for (const hold of ["none", "unknown", "held"]) {
+      for (const charge of status === "confirmed" ? ["uncharged", "charging", "charged", "failed"] : ["uncharged"]) {
+        const words = aboutMoney({ ...ORDER, status, hold, charge });
+        assert.equal(words.includes("You have not been charged"), status !== "confirmed", words);
+        assert.equal(words.includes("You were charged"), charge === "charged", words);
+        assert.equal(words.includes("hold"), status !== "confirmed" && hold !== "none", words);
+      }
+    }
+  }
+});
+
+test("the countdown stops at zero, and an order without a time waits for its turn", () => {
+  const waiting = { ...ORDER, reason: "payment_unavailable", attempt: 3, next_attempt_at: "1970-01-01T00:00:08.000Z" };
+  assert.equal(outlook(waiting, 500), "Attempt 3, next in 8\u00a0s.");
+  assert.equal(outlook(waiting, 9000), "Attempt 3, next any moment.");
+  assert.equal(outlook({ ...waiting, next_attempt_at: null }, 0), "Attempt 3, waiting for its turn.");
+});
+
+test("a final order shows where it stopped, and is followed until its money is settled", () => {
+  const final = { ...ORDER, step: "done" };
+  assert.equal(stepsDone({ ...final, status: "rejected", reason: "undeliverable" }), 2);
+  assert.equal(
+    stepsDone({ ...final, status: "cancelled", history: [{ outcome: "authorized" }, { outcome: "stuck" }] }),
+    1,
+  );
+  assert.ok(mayChange({ ...final, status: "rejected", hold: "held" }));
+  assert.ok(!mayChange({ ...final, status: "rejected" }));
+  assert.ok(!mayChange({ ...final, status: "confirmed", hold: "held", charge: "charged" }));
+});
+
+test("money has its currency's minor units, and the largest total is exact", () => {
+  assert.deepEqual(
+    ["JPY", "USD", "IQD", "RSD"].map((code) => digits(money(123, code))),
+    ["123", "1 23", "0 123", "1 23"],
+  );
+  assert.equal(money(Number.MAX_SAFE_INTEGER, "USD").replace(/\D/g, ""), "9007199254740991");
+});
+
+test("a shard that misses a reading leaves a gap, and no dip or burst", () => {
+  const readings = new Readings();
+  const latency = { accept: {}, read: {} };
+  for (const [seconds, accepted, unanswered_shards] of [
+    [0, 1000, []],
+    [2, 1200, []],
+    [4, 700, [1]],
+    [6, 1600, []],
+  ]) {
+    readings.add(seconds, { latency, backlog: { accepted, settled: 0, unanswered_shards } });
+  }
+  assert.deepEqual(
+    readings.points.map((point) => point.accepted),
+    [null, 100, null, 100],
+  );
+  readings.addGap(400);
+  assert.deepEqual(readings.points, [{ seconds: 400 }]);
+});
+
+test("a large cluster is asked less often", () => {
+  assert.equal(pollIntervalMs(12, 24), 2000);
+  assert.equal(pollIntervalMs(100, 2000), 42_000);
+});
+
+test("a drained node raises no alarm, and stuck orders fill the backlog only in an outage", () => {
+  const gate = { provider: "payment", down_operations: [], calls_per_second: null, in_flight: 0 };
+  const cluster = {
+    nodes: [
+      { id: 0, state: "active", up: true, gates: [gate] },
+      { id: 1, state: "drained", up: false, gates: [] },
+    ],
+    backlog: { moving: 10, stuck: 80, limit: 100, dead_letters: 0, unanswered_shards: [] },
+    moves: { degraded: 0, repairing: 0 },
+  };
+  assert.deepEqual(alarms(cluster), []);
+  gate.down_operations.push("authorize");
+  assert.deepEqual(
+    alarms(cluster).map((alarm) => alarm.headline),
+    ["The backlog is at 90% of its limit.", "The payment provider is down."],
+  );
+});

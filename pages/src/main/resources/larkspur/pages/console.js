@@ -1,0 +1,152 @@
+// The operator's console: signing in, the frame around the views, and the polling that feeds them.
+import { deadLetters } from "./console/dead-letters.js";
+import { nodes } from "./console/nodes.js";
+import { orderSearch } from "./console/order-search.js";
+import { overview } from "./console/overview.js";
+import { badge, notice } from "./console/parts.js";
+import { pollIntervalMs, Readings } from "./console/readings.js";
+import { api, isSignedIn, signIn, signOut } from "./console/session.js";
+import { moment, number } from "./format.js";
+import { pause } from "./http.js";
+import { html, render } from "./lit-html.js";
+
+/** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
+const VIEWS = new Map(Object.entries({ overview, nodes, "dead-letters": deadLetters, orders: orderSearch }));
+
+const state = {
+  cluster: null,
+  readings: new Readings(),
+  heardAt: null,
+  silence: "",
+  viewTrouble: "",
+  signInTrouble: "",
+};
+
+function place() {
+  const [name, ...address] = location.hash
+    .slice(2)
+    .split("/")
+    .map((part) => new URLSearchParams(`p=${part}`).get("p"));
+  return VIEWS.has(name) ? { view: VIEWS.get(name), address } : { view: overview, address: [] };
+}
+
+async function readView() {
+  const { view, address } = place();
+  const asked = location.hash;
+  const trouble = await view.read?.(address).then(
+    () => "",
+    (failure) => failure.message,
+  );
+  if (asked === location.hash) {
+    state.viewTrouble = trouble ?? "";
+  }
+  draw();
+}
+
+/** One round at a time, so that a slow cluster is asked less often and never more. */
+async function poll() {
+  let shards;
+  for (;;) {
+    const interval = pollIntervalMs(state.cluster?.nodes.length ?? 0, shards ?? 0);
+    try {
+      shards ??= (await api("/v1/topology")).shards.length;
+      state.cluster = await api("/v1/cluster");
+      if (state.heardAt && Date.now() - state.heardAt > 5 * interval + 10_000) {
+        state.readings.addGap(state.heardAt / 1000 + 0.001);
+      }
+      [state.heardAt, state.silence] = [Date.now(), ""];
+      state.readings.add(state.heardAt / 1000, state.cluster);
+    } catch (failure) {
+      state.silence = failure.message;
+    }
+    draw();
+    await readView();
+    await pause(interval);
+  }
+}
+
+async function submitKey(event) {
+  event.preventDefault();
+  // As it comes from cluster.json, with or without its quotes.
+  const typed = event.target.elements.key.value.replace(/^[\s"']+|[\s"',]+$/g, "");
+  try {
+    if (!/^[!-~]+$/.test(typed)) {
+      throw new Error("A key has only visible ASCII characters, and no spaces.");
+    }
+    await signIn(typed);
+    poll();
+  } catch (failure) {
+    state.signInTrouble = failure.status === 401 ? "That is not one of this cluster's keys." : failure.message;
+  }
+  draw();
+}
+
+const brand = html`<span class="brand"><img src="/assets/icon.svg" alt="" width="26" height="26">Larkspur</span>`;
+
+function signInPage() {
+  return html`<main class="sign-in">
+    <form class="card stack" @submit=${submitKey}>
+      ${brand}
+      <h1>Sign in to the console</h1>
+      <label class="field"><span>Operator's key</span><input name="key" type="password" autocomplete="current-password" required autofocus></label>
+      <div role="alert">${state.signInTrouble && notice("bad", state.signInTrouble)}</div>
+      <button class="filled busy">Sign in</button>
+      <p class="quiet small">After <code>larkspur up</code>, it is <code>operator_key</code> in that folder's <code>cluster.json</code>.
+        It is kept only in this tab.</p>
+    </form>
+  </main>`;
+}
+
+/** Any node serves the console, so the others are a way out when this one is down. */
+function silence() {
+  const others = (state.cluster?.nodes ?? [])
+    .filter((node) => node.up && node.id !== state.cluster.answered_by)
+    .slice(0, 3);
+  return notice(
+    "bad",
+    state.silence,
+    html`${state.heardAt && `What you see is from ${moment(state.heardAt)}.`} Trying again.
+    ${others.map((node) => html`<a href="${node.url}/console">Open node ${node.id}</a> `)}`,
+  );
+}
+
+function consolePage() {
+  const { view, address } = place();
+  const parked = state.cluster?.backlog.dead_letters;
+  const link = ([name, each]) => html`<a href="#/${name}" aria-current=${each === view ? "page" : "false"}>
+    ${each.title}${each === deadLetters && parked > 0 ? html`<span class="count">${number(parked)}</span>` : ""}</a>`;
+  document.title = `${view.title} · Larkspur`;
+  return html`<header class="bar">
+      ${brand}
+      <nav aria-label="Views">${[...VIEWS].map(link)}</nav>
+      <div class="row">
+        ${state.silence ? badge("bad", "Offline") : state.cluster && badge("good", html`Live<span class="wide-only">from node ${state.cluster.answered_by}</span>`)}
+        <button class="subtle" @click=${signOut}>Sign out</button>
+      </div>
+    </header>
+    <main class="console stack">
+      <header>
+        <h1>${view.title}</h1>
+        <div class="announcement" role="status">${state.silence ? silence() : state.viewTrouble && notice("warn", state.viewTrouble)}</div>
+      </header>
+      ${state.cluster && view.draw(state, address)}
+    </main>`;
+}
+
+function draw() {
+  render(isSignedIn() ? consolePage() : signInPage(), document.body);
+}
+
+addEventListener("changed", draw);
+addEventListener("acted", readView);
+addEventListener("hashchange", () => {
+  state.viewTrouble = "";
+  draw();
+  if (isSignedIn()) {
+    readView();
+  }
+});
+draw();
+if (isSignedIn()) {
+  poll();
+}

@@ -1,0 +1,102 @@
+// Each node with its gates, and the replicas that are on the move.
+import { counted, label, millis, number } from "../format.js";
+import { url } from "../http.js";
+import { html } from "../lit-html.js";
+import { badge, empty, section, table } from "./parts.js";
+import { isInService } from "./readings.js";
+import { api } from "./session.js";
+
+/** A page after the first, which every view has anyway. */
+let later = null;
+
+function state(node) {
+  if (node.state !== "active") {
+    const silent = node.state === "draining" && !node.up;
+    return badge(
+      { lost: "bad", draining: silent ? "bad" : "busy" }[node.state] ?? "plain",
+      label(node.state) + (silent ? ", not answering" : ""),
+    );
+  }
+  if (!node.up) {
+    return badge("bad", "Not answering");
+  }
+  return node.ready ? badge("good", "Ready") : badge("warn", "Catching up");
+}
+
+function gate(node, provider) {
+  const found = node.gates.find((each) => each.provider === provider);
+  if (!found) {
+    return "–";
+  }
+  const flying = html`<div class="quiet small">${found.down_operations.join(", ") || `${number(found.in_flight)} in flight`}</div>`;
+  if (found.down_operations.length > 0) {
+    return html`${badge("bad", "Closed")}${flying}`;
+  }
+  return html`${found.calls_per_second === null ? badge("good", "Open") : badge("warn", `${number(found.calls_per_second)} calls/s`)}${flying}`;
+}
+
+function nodeTable(nodes) {
+  return table(nodes, (node) => node.id, {
+    Node: (node) => html`<strong>Node ${node.id}</strong><div class="quiet small">${node.url}</div>`,
+    State: state,
+    Zone: (node) => node.zone ?? "–",
+    Replicas: (node) => (node.holds === node.target ? node.holds : `${node.holds} → ${node.target}`),
+    Leads: (node) => (node.up ? node.replicas.filter((replica) => replica.leader === node.id).length : "–"),
+    "Accept p99": (node) => millis(node.latency.accept.p99_ms),
+    "Payment gate": (node) => gate(node, "payment"),
+    "Warehouse gate": (node) => gate(node, "warehouse"),
+  });
+}
+
+function zones(nodes) {
+  const byZone = Map.groupBy(nodes.filter(isInService), (node) => node.zone ?? "No zone");
+  return [...byZone]
+    .map(
+      ([zone, members]) =>
+        `${byZone.size > 1 || members[0].zone ? `${zone}: ` : ""}${members.filter((node) => node.up).length} of ${members.length} up`,
+    )
+    .join(" · ");
+}
+
+function moves({ groups, moving, repairing, degraded }) {
+  if (groups.length === 0) {
+    return section(
+      "Moves",
+      empty("No replica is on the move.", "Moves show here when a node joins, is drained or is lost."),
+    );
+  }
+  const nodes = (numbers) => numbers.join(", ") || "–";
+  const rows = table(groups, (group) => `${group.service} ${group.shard}`, {
+    Group: (group) => `${group.service} ${group.shard}`,
+    State: (group) => badge({ degraded: "bad", repairing: "warn" }[group.state] ?? "busy", label(group.state)),
+    "On nodes": (group) => nodes(group.voters),
+    "Copying to": (group) => nodes(group.learners),
+    Target: (group) => nodes(group.target),
+  });
+  return section(
+    "Moves",
+    rows,
+    `${counted(moving, "group")} moving · ${number(repairing)} repairing · ${number(degraded)} degraded`,
+  );
+}
+
+export const nodes = {
+  title: "Nodes",
+
+  async read([cursor]) {
+    later = cursor ? { cursor, ...(await api(url`/v1/cluster?cursor=${cursor}`)) } : null;
+  },
+
+  draw({ cluster }, [cursor]) {
+    const page = cursor ? later?.cursor === cursor && later : cluster;
+    if (!page) {
+      return "";
+    }
+    const paging = html`<p class="row">
+      ${cursor ? html`<a href="#/nodes">First nodes</a>` : ""}
+      ${page.next_cursor ? html`<a href=${url`#/nodes/${page.next_cursor}`}>Next nodes</a>` : ""}
+    </p>`;
+    return html`${section("States and gates", html`${nodeTable(page.nodes)}${cursor || page.next_cursor ? paging : ""}`, zones(page.nodes))}
+      ${moves(cluster.moves)}`;
+  },
+};

@@ -1,0 +1,114 @@
+// A customer's orders, and any one order's timeline.
+import { label, moment, money, number } from "../format.js";
+import { url } from "../http.js";
+import { html } from "../lit-html.js";
+import { message, receipt, steps, timeline } from "../order-card.js";
+import { standing } from "../wording.js";
+import { confirm, VERBS } from "./confirm.js";
+import { badge, empty, orderLink, section, table } from "./parts.js";
+import { acted, api } from "./session.js";
+
+/** The last answer, with the path that it is for. */
+let found = {};
+
+/** The address has the customer, then an order's id, or else nothing and a cursor. */
+function pathOf([customer, id, cursor = ""]) {
+  return id ? url`/v1/customers/${customer}/orders/${id}` : url`/v1/customers/${customer}/orders?cursor=${cursor}`;
+}
+
+function search(event) {
+  event.preventDefault();
+  const [customer, id] = ["customer", "order"].map((name) => event.target.elements[name].value.trim());
+  location.hash = url`#/orders/${customer}/${id}`;
+  acted();
+}
+
+function status(order) {
+  return badge(standing(order).tone, label(order.status));
+}
+
+function list(customer, page) {
+  if (page.orders.length === 0) {
+    return html`<div class="card">${empty("This customer has no orders.", "Capital and small letters differ in a customer's id.")}</div>`;
+  }
+  const rows = table(page.orders, (order) => order.id, {
+    Order: (order) => orderLink(customer, order.id),
+    Status: status,
+    Step: (order) => order.step,
+    Total: (order) => money(order.total, order.currency),
+    Placed: (order) => moment(order.accepted_at),
+  });
+  return section(
+    "Newest first",
+    html`${rows}${page.next_cursor && html`<p><a href=${url`#/orders/${customer}//${page.next_cursor}`}>Older orders</a></p>`}`,
+  );
+}
+
+function propose(verb, order) {
+  const { word } = VERBS[verb];
+  return confirm(verb, `${word} this order?`, () => ({
+    content: receipt(order),
+    button: `${word} order`,
+    act: () => api(`${pathOf([order.customer, order.id])}/${verb}`, { method: "POST" }),
+  }));
+}
+
+function detail(order) {
+  const since = (entry) => `+${number((Date.parse(entry.at) - Date.parse(order.accepted_at)) / 1000)} s`;
+  const facts = {
+    Status: status(order),
+    Step: order.step,
+    Reason: order.reason && label(order.reason),
+    Attempt: order.attempt,
+    Replays: order.replays,
+    Hold: order.hold,
+    Charge: order.charge,
+  };
+  const actions = Object.entries(VERBS).map(
+    ([verb, { word }]) => html`<button @click=${() => propose(verb, order)}>${word}…</button>`,
+  );
+  return html`<div class="halves">
+    ${section(
+      "State",
+      html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
+      ${order.status === "stuck" ? html`<div class="row">${actions}</div>` : ""}`,
+      `version ${order.version}`,
+    )}
+    ${section(
+      "Timeline",
+      timeline(
+        order,
+        (entry) => html`${label(entry.outcome)} <span class="quiet small">${entry.step}, ${since(entry)}</span>`,
+      ),
+    )}
+    ${section("What the shopper sees", html`${steps(order)}${message(order)}`)}
+    ${section("Contents", receipt(order), html`<a href=${url`#/orders/${order.customer}`}>This customer's orders</a>`)}
+  </div>`;
+}
+
+export const orderSearch = {
+  title: "Orders",
+
+  async read(address) {
+    if (address[0]) {
+      const path = pathOf(address);
+      const answer = await api(path);
+      if (found.path !== path || !(answer.version < found.answer.version)) {
+        found = { path, answer };
+      }
+    }
+  },
+
+  draw(_, address) {
+    const [customer = "", id = ""] = address;
+    const answer = customer && found.path === pathOf(address) ? found.answer : null;
+    return html`<form class="card search" role="search" @submit=${search}>
+        <label class="field"><span>Customer</span>
+          <input name="customer" .value=${customer} required autocomplete="off" autocapitalize="off" spellcheck="false"></label>
+        <label class="field"><span>Order (optional)</span>
+          <input name="order" .value=${id} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
+        <button class="filled busy">Find</button>
+      </form>
+      ${answer && (id ? detail(answer) : list(customer, answer))}`;
+  },
+};

@@ -1,0 +1,39 @@
+// Small templates that the console's views share.
+import { repeat } from "../directives/repeat.js";
+import { url } from "../http.js";
+import { html } from "../lit-html.js";
+
+export function badge(tone, text) {
+  return html`<span class="badge ${tone}">${text}</span>`;
+}
+
+export function notice(tone, headline, detail = "") {
+  return html`<p class="notice ${tone}"><strong>${headline}</strong> ${detail}</p>`;
+}
+
+export function empty(headline, detail) {
+  return html`<p class="empty"><strong>${headline}</strong> ${detail}</p>`;
+}
+
+export function section(title, content, aside = "") {
+  return html`<section class="card stack">
+    <header class="row spread"><h2>${title}</h2><span class="quiet small">${aside}</span></header>${content}
+  </section>`;
+}
+
+export function orderLink(customer, id) {
+  return html`<a href=${url`#/orders/${customer}/${id}`}><code>${id}</code></a>`;
+}
+
+/**
+ * Columns map a title to its cell. Rows are keyed, so that focus stays on its row when others come and go. On a phone each row
+ * becomes a block, whose cells show their titles.
+ */
+export function table(rows, keyOf, columns) {
+  const cells = (row) =>
+    Object.entries(columns).map(([title, cell]) => html`<td data-title=${title}><div>${cell(row)}</div></td>`);
+  return html`<table class="data">
+    <thead><tr>${Object.keys(columns).map((title) => html`<th scope="col">${title}</th>`)}</tr></thead>
+    <tbody>${repeat(rows, keyOf, (row) => html`<tr>${cells(row)}</tr>`)}</tbody>
+  </table>`;
+}

@@ -1,0 +1,127 @@
+// Turns answers of /v1/cluster into what the charts and alarms show.
+import { counted, number } from "../format.js";
+
+export const SPAN_S = 300;
+
+/** One request asks every shard and up to 100 nodes. This keeps a console under 50 such messages a second, at any size. */
+export function pollIntervalMs(nodes, shards) {
+  return Math.max(2000, 20 * (nodes + shards));
+}
+
+/** The last few minutes, one point for each answer. A value that is not known is null, which leaves a gap. */
+export class Readings {
+  points = [];
+  /** The last answer that every shard gave. Sums over fewer shards would look like a fall, and then like a burst. */
+  #whole = null;
+
+  get latest() {
+    return this.points.at(-1) ?? {};
+  }
+
+  add(seconds, { backlog, latency }) {
+    const whole = backlog.unanswered_shards.length === 0;
+    const before = whole ? this.#whole : null;
+    const rate = (name) =>
+      before ? Math.max(0, backlog[name] - before.backlog[name]) / (seconds - before.seconds) : null;
+    const count = (name) => (whole ? backlog[name] : null);
+    this.#append({
+      seconds,
+      accepted: rate("accepted"),
+      settled: rate("settled"),
+      moving: count("moving"),
+      stuck: count("stuck"),
+      finishing: count("finishing"),
+      acceptP50: latency.accept.p50_ms,
+      acceptP99: latency.accept.p99_ms,
+      readP99: latency.read.p99_ms,
+    });
+    this.#whole = whole ? { seconds, backlog } : this.#whole;
+  }
+
+  /** Nothing was read for a while, so no line may be drawn across that time. */
+  addGap(seconds) {
+    this.#append({ seconds });
+    this.#whole = null;
+  }
+
+  #append(point) {
+    this.points = [...this.points.filter((old) => old.seconds > point.seconds - SPAN_S), point];
+  }
+}
+
+/** Nodes that were drained or declared gone are not expected to answer. */
+export function isInService(node) {
+  return !["gone", "drained"].includes(node.state);
+}
+
+/** One provider, as all the nodes that answered see it. */
+export function provider(cluster, name) {
+  const gates = cluster.nodes.flatMap((node) => node.gates).filter((gate) => gate.provider === name);
+  const closed = gates.filter((gate) => gate.down_operations.length > 0);
+  return {
+    gates: gates.length,
+    closed: closed.length,
+    operations: [...new Set(closed.flatMap((gate) => gate.down_operations))].sort(),
+    limited: gates.filter((gate) => gate.calls_per_second !== null).length,
+    inFlight: gates.reduce((sum, gate) => sum + gate.in_flight, 0),
+  };
+}
+
+export const PROVIDERS = { payment: "The payment provider", warehouse: "The warehouse" };
+
+/** What needs attention, the worst first. */
+export function alarms(cluster) {
+  const { backlog, moves } = cluster;
+  const silent = cluster.nodes.filter((node) => isInService(node) && !node.up).map((node) => node.id);
+  const lacking = moves.degraded + moves.repairing;
+  // Stuck orders count toward the limit only while their provider is down.
+  const outage = Object.keys(PROVIDERS).some((name) => provider(cluster, name).closed > 0);
+  const share = (backlog.moving + (outage ? backlog.stuck : 0)) / backlog.limit;
+  const found = [];
+  const raise = (condition, tone, headline, detail, view) => condition && found.push({ tone, headline, detail, view });
+
+  raise(
+    backlog.unanswered_shards.length > 0,
+    "bad",
+    `${counted(backlog.unanswered_shards.length, "shard")} did not answer.`,
+    "Their customers may be unable to order, and the totals leave them out.",
+    "nodes",
+  );
+  raise(
+    share >= 0.8,
+    "bad",
+    `The backlog is at ${number(100 * share)}% of its limit.`,
+    "Past it, new orders are refused.",
+  );
+  for (const [name, title] of Object.entries(PROVIDERS)) {
+    const { gates, closed, operations } = provider(cluster, name);
+    raise(
+      closed > 0,
+      "bad",
+      `${title} is down.`,
+      `${closed} of ${counted(gates, "node")} hold back calls: ${operations.join(", ")}. Orders wait for it, up to their retry budget.`,
+    );
+  }
+  raise(
+    silent.length > 0,
+    "warn",
+    silent.length === 1 ? `Node ${silent[0]} is not answering.` : `${silent.length} nodes are not answering.`,
+    "Stop no other node.",
+    "nodes",
+  );
+  raise(
+    lacking > 0,
+    "warn",
+    `A copy is missing in ${counted(lacking, "group")}.`,
+    `${number(moves.repairing)} being rebuilt.`,
+    "nodes",
+  );
+  raise(
+    backlog.dead_letters > 0,
+    "warn",
+    `${counted(backlog.dead_letters, "dead letter")} to replay or cancel.`,
+    "",
+    "dead-letters",
+  );
+  return found;
+}

@@ -1,0 +1,40 @@
+// Numbers, money and times, as the reader's locale writes them.
+
+// ISO 4217's minor units where they are not two. Intl's own table follows cash, and differs for a dozen currencies.
+const DIGITS = {
+  0: "BIF CLP DJF GNF ISK JPY KMF KRW PYG RWF UGX UYI VND VUV XAF XOF XPF",
+  3: "BHD IQD JOD KWD LYD OMR TND",
+  4: "CLF UYW",
+};
+
+export function money(minorUnits, currency) {
+  const digits = Number(Object.keys(DIGITS).find((count) => DIGITS[count].includes(currency)) ?? 2);
+  const format = new Intl.NumberFormat(undefined, { style: "currency", currency, minimumFractionDigits: digits });
+  // As a string, since dividing would round the largest totals.
+  return format.format(`${minorUnits}E-${digits}`);
+}
+
+/** Whole from 10 up, and to one decimal below. */
+export function number(value) {
+  return value == null ? "–" : value.toLocaleString(undefined, { maximumFractionDigits: value < 10 ? 1 : 0 });
+}
+
+export function millis(value) {
+  return value == null ? "–" : `${number(value)} ms`;
+}
+
+export function counted(count, noun) {
+  return `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** With its date, unless that is today. */
+export function moment(time) {
+  const date = new Date(time);
+  const today = date.toDateString() === new Date().toDateString();
+  return date.toLocaleString(undefined, today ? { timeStyle: "medium" } : { dateStyle: "medium", timeStyle: "short" });
+}
+
+/** One of the API's words, such as payment_unavailable, as a label. */
+export function label(word) {
+  return word[0].toUpperCase() + word.slice(1).replaceAll("_", " ");
+}

@@ -1,0 +1,83 @@
+// Requests to the server that served the page.
+
+const TIMEOUT_MS = 30_000;
+let skewMs = 0;
+
+/** A request that did not succeed. The status is 0 if nothing came back. */
+export class Failure extends Error {
+  constructor(status, detail) {
+    super(detail);
+    this.status = status;
+  }
+}
+
+/** Returns the answer's JSON, or throws a Failure. */
+export async function request(path, { method = "GET", bearer, body, key } = {}) {
+  const headers = {
+    ...(bearer && { authorization: `Bearer ${bearer}` }),
+    ...(body && { "content-type": "application/json" }),
+    ...(key && { "idempotency-key": key }),
+  };
+  let response;
+  let json;
+  try {
+    response = await fetch(path, {
+      method,
+      headers,
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(TIMEOUT_MS),
+    });
+    json = await response.json();
+  } catch {
+    throw new Failure(0, "The server isn't answering.");
+  }
+  // The header is cut to whole seconds, so a small difference means nothing.
+  const skew = Date.parse(response.headers.get("date")) - Date.now();
+  skewMs = Math.abs(skew) > 5000 ? skew + 1000 : 0;
+  if (!response.ok) {
+    throw new Failure(response.status, json.detail ?? `The server answered ${response.status}.`);
+  }
+  return json;
+}
+
+/** A template tag for paths, in which every value stays one segment or one parameter. */
+export function url(strings, ...values) {
+  return String.raw(strings, ...values.map(encodeURIComponent));
+}
+
+/** The server's time, so that a countdown is right on a phone whose clock is not. */
+export function now() {
+  return Date.now() + skewMs;
+}
+
+/** An idempotency key. crypto.randomUUID is missing from pages that are not served over TLS. */
+export function newKey() {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
+/** Waits about this long, and then until the page is in view, so that a forgotten tab asks for nothing. */
+export async function pause(ms) {
+  await new Promise((resolve) => setTimeout(resolve, ms * (0.9 + Math.random() * 0.2)));
+  while (document.hidden) {
+    await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  }
+}
+
+/** Keeps a secret across reloads of this tab alone. A browser may deny storage to an embedded page, which then does without. */
+export function tabSecret(name) {
+  let value = null;
+  const attempt = (use) => {
+    try {
+      return use(sessionStorage);
+    } catch {
+      return null;
+    }
+  };
+  return {
+    get: () => value ?? attempt((storage) => storage.getItem(name)) ?? "",
+    set(text) {
+      value = text;
+      attempt((storage) => storage.setItem(name, text));
+    },
+  };
+}

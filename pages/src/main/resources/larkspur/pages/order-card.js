@@ -1,0 +1,52 @@
+// The parts of an order that the shopper's page and the console both show.
+import { moment, money } from "./format.js";
+import { now } from "./http.js";
+import { html } from "./lit-html.js";
+import { aboutMoney, isFinal, outcome, outlook, standing, stepsDone } from "./wording.js";
+
+export function steps(order) {
+  const done = stepsDone(order);
+  const stalled = isFinal(order) || order.status === "stuck";
+  const stateOf = (index) => (index < done ? "done" : index > done ? "ahead" : stalled ? "stopped" : "current");
+  return html`<ol class="steps ${standing(order).tone}" aria-label="Progress">
+    ${["Payment", "Stock", "Shipping", "Confirmed"].map(
+      (name, index) => html`<li class=${stateOf(index)}>${name}<span class="unseen">: ${stateOf(index)}</span></li>`,
+    )}
+  </ol>`;
+}
+
+/** The countdown lies outside the live regions, or a screen reader would speak every second. */
+export function message(order) {
+  const { tone, headline } = standing(order);
+  return html`<p class="notice message ${tone}">
+    <strong aria-live="polite">${headline}</strong>
+    <span>${outlook(order, now())}</span>
+    <span aria-live="polite">${aboutMoney(order)}</span>
+  </p>`;
+}
+
+export function timeline(order, describe = outcome) {
+  const entry = (text, at) =>
+    html`<li><span>${text}</span><time class="quiet small" datetime=${at}>${moment(at)}</time></li>`;
+  return html`<ol class="timeline" aria-label="History">
+    ${entry("Order placed", order.accepted_at)}${order.history.map((each) => entry(describe(each), each.at))}
+  </ol>`;
+}
+
+export function receipt(order) {
+  const { name, line1, line2, city, region, postal_code, country } = order.ship_to;
+  const address = [name, line1, line2, city, region, postal_code, country].filter(Boolean);
+  return html`<dl class="facts">
+    <dt>Items</dt>
+    <dd>${order.lines.map(
+      (line) => html`<div class="row spread">
+        <span>${line.quantity} × <bdi>${line.sku}</bdi></span><span>${money(line.quantity * line.unit_price, order.currency)}</span>
+      </div>`,
+    )}</dd>
+    <dt>Ship to</dt>
+    <dd>${address.map((part, index) => html`${index ? ", " : ""}<bdi>${part}</bdi>`)}</dd>
+    ${order.tracking_number ? html`<dt>Tracking</dt><dd><code>${order.tracking_number}</code></dd>` : ""}
+    <dt>Order</dt>
+    <dd><code>${order.id}</code></dd>
+  </dl>`;
+}

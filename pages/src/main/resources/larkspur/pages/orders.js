@@ -1,0 +1,173 @@
+// The shopper's page: a customer's orders, of which the newest open ones are followed live.
+import { repeat } from "./directives/repeat.js";
+import { counted, moment, money } from "./format.js";
+import { pause, request, tabSecret, url } from "./http.js";
+import { html, render } from "./lit-html.js";
+import { message, receipt, steps, timeline } from "./order-card.js";
+import { mayChange, standing } from "./wording.js";
+
+const PAGE = 10;
+/** A browser opens six connections to a server, and each waiting read holds one. The list brings news of the others. */
+const MOST_FOLLOWED = 3;
+const LIST_EVERY_MS = 10_000;
+const RETRY_MS = 2000;
+
+const token = tabSecret("larkspur.token");
+/** All that is known of one customer. Another customer's token replaces it, so a late answer can't land on the wrong list. */
+let account = null;
+
+function customerOf(jwt) {
+  try {
+    return JSON.parse(atob(jwt.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))).sub ?? null;
+  } catch {
+    return null;
+  }
+}
+
+/** The token comes in the fragment, which no server sees, and leaves the address bar at once. */
+function takeToken() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (given) {
+    token.set(given.trim());
+    history.replaceState(null, "", location.pathname);
+  }
+  const customer = customerOf(token.get());
+  if (customer !== account?.customer) {
+    account = customer && { customer, orders: new Map(), followed: new Set(), loaded: false, older: null };
+  }
+  if (account) {
+    account.trouble = null;
+    list(account);
+  }
+  draw();
+}
+
+/** The answer, or null after noting why there is none. */
+async function read(from, path) {
+  const bearer = token.get();
+  try {
+    const answer = await request(url`/v1/customers/${from.customer}/orders` + path, { bearer });
+    from.trouble = from.trouble === "expired" ? from.trouble : null;
+    return answer;
+  } catch (failure) {
+    if (bearer === token.get()) {
+      from.trouble = [400, 401, 403].includes(failure.status) ? "expired" : "unreachable";
+    }
+    return null;
+  }
+}
+
+/** Answers can overtake each other, and an order must never seem to go back. */
+function learn(from, order) {
+  if (order.version > (from.orders.get(order.id)?.version ?? -1)) {
+    from.orders.set(order.id, order);
+  }
+}
+
+function newestFirst(from) {
+  return [...from.orders.values()].sort((a, b) => b.accepted_at.localeCompare(a.accepted_at));
+}
+
+async function list(from, cursor = "") {
+  const page = await read(from, url`?limit=${PAGE}&cursor=${cursor}`);
+  if (page) {
+    // A first page of nothing but strangers may have more of them behind it.
+    if (cursor || !page.orders.some((order) => from.orders.has(order.id))) {
+      from.older = page.next_cursor;
+    }
+    from.loaded = true;
+    for (const order of page.orders) {
+      learn(from, order);
+    }
+  }
+  update(from);
+}
+
+function update(from) {
+  if (from === account && from.trouble !== "expired") {
+    for (const order of newestFirst(from).filter(mayChange).slice(0, MOST_FOLLOWED)) {
+      // One more than the most, so that a new order needn't wait for an older one's read to end.
+      if (!from.followed.has(order.id) && from.followed.size <= MOST_FOLLOWED) {
+        follow(from, order);
+      }
+    }
+  }
+  draw();
+}
+
+async function follow(from, { id, version }) {
+  from.followed.add(id);
+  const order = await read(from, url`/${id}?after_version=${version}&wait=20s`);
+  if (order) {
+    learn(from, order);
+  }
+  draw();
+  await pause(order ? 0 : RETRY_MS);
+  from.followed.delete(id);
+  update(from);
+}
+
+function card(order) {
+  const { tone, badge } = standing(order);
+  const items = order.lines.reduce((sum, line) => sum + line.quantity, 0);
+  return html`<article class="card stack">
+    <header class="row spread">
+      <div>
+        <h2>${money(order.total, order.currency)}</h2>
+        <p class="quiet small">${counted(items, "item")} · placed ${moment(order.accepted_at)}</p>
+      </div>
+      <span class="badge ${tone}">${badge}</span>
+    </header>
+    ${steps(order)}${message(order)}
+    <details>
+      <summary>Details and history</summary>
+      <div class="stack">${receipt(order)}${timeline(order)}</div>
+    </details>
+  </article>`;
+}
+
+function warning() {
+  switch (account?.trouble) {
+    case "expired":
+      return html`<p class="notice warn"><strong>This link is no longer valid.</strong>
+        Your orders carry on. Open them from the shop again to see the latest.</p>`;
+    case "unreachable":
+      return html`<p class="notice warn"><strong>We can't reach the shop just now.</strong>
+        What you see may be out of date. We'll keep trying.</p>`;
+    default:
+      return "";
+  }
+}
+
+function orders() {
+  if (!account) {
+    return html`<p class="card empty"><strong>Open this page from the shop.</strong> Its link shows us who you are.</p>`;
+  }
+  if (account.orders.size === 0) {
+    return account.loaded
+      ? html`<p class="card empty"><strong>No orders yet.</strong> When you place one, it appears here at once.</p>`
+      : "";
+  }
+  return html`${repeat(newestFirst(account), (order) => order.id, card)}
+    ${account.older ? html`<button @click=${() => list(account, account.older)}>Show older orders</button>` : ""}`;
+}
+
+function draw() {
+  render(
+    html`<main class="shopper stack">
+      <header><h1>Your orders</h1><div class="announcement" role="status">${warning()}</div></header>
+      ${orders()}
+    </main>`,
+    document.body,
+  );
+}
+
+addEventListener("hashchange", takeToken);
+setInterval(draw, 1000);
+takeToken();
+for (;;) {
+  await pause(account?.trouble === "unreachable" ? RETRY_MS : LIST_EVERY_MS);
+  if (account && account.trouble !== "expired") {
+    await list(account);
+  }
+}

@@ -1,0 +1,127 @@
+// An order in a shopper's words. Each sentence follows from one field, and promises no more than that field does.
+import { label, money } from "./format.js";
+
+export const STEPS = ["payment", "stock", "shipping", "done"];
+
+const WORKING = {
+  payment: "We're checking your card.",
+  stock: "We're setting your items aside.",
+  shipping: "We're booking your delivery.",
+};
+
+const REASONS = {
+  payment_unavailable: "Our payment provider isn't answering.",
+  warehouse_unavailable: "Our warehouse isn't answering.",
+  processing_error: "Something went wrong on our side.",
+  payment_declined: "Your card was declined.",
+  out_of_stock: "Sorry, something in your order is sold out.",
+  undeliverable: "Sorry, we can't deliver to this address.",
+};
+
+const OUTCOMES = {
+  authorized: "Card approved",
+  declined: "Card declined",
+  reserved: "Items set aside",
+  out_of_stock: "Sold out",
+  booked: "Delivery booked",
+  undeliverable: "Address can't be reached",
+  captured: "Card charged",
+  capture_failed: "Card could not be charged",
+  hold_released: "Hold on the card released",
+  stuck: "Paused",
+  replayed: "Started again",
+  cancelled: "Cancelled",
+};
+
+export function isFinal(order) {
+  return ["confirmed", "rejected", "cancelled"].includes(order.status);
+}
+
+/** A final order still changes until its money is charged or let go. */
+export function mayChange(order) {
+  return order.status === "confirmed"
+    ? !["charged", "failed"].includes(order.charge)
+    : !isFinal(order) || order.hold !== "none";
+}
+
+/** The tone, a word or two for the badge, and what is going on. */
+export function standing(order) {
+  const reason = REASONS[order.reason];
+  switch (order.status) {
+    case "confirmed":
+      return {
+        tone: order.charge === "failed" ? "warn" : "good",
+        badge: "Confirmed",
+        headline: "Your order is confirmed.",
+      };
+    case "rejected":
+      return { tone: "bad", badge: "Not completed", headline: reason ?? "We couldn't complete your order." };
+    case "cancelled":
+      return { tone: "plain", badge: "Cancelled", headline: "We had to cancel your order." };
+    case "stuck":
+      return { tone: "warn", badge: "Paused", headline: "We've paused your order." };
+    default:
+      return reason
+        ? { tone: "warn", badge: "Delayed", headline: reason }
+        : { tone: "busy", badge: "In progress", headline: WORKING[order.step] ?? "We're working on your order." };
+  }
+}
+
+/** What happens next; empty if the headline says it all. */
+export function outlook(order, nowMs) {
+  if (order.status === "stuck") {
+    const cause = REASONS[order.reason]?.replace("isn't", "wasn't") ?? "";
+    return `${cause} Our staff can restart or cancel it, so there's no need to order again.`.trim();
+  }
+  if (isFinal(order) || !order.reason) {
+    return "";
+  }
+  if (!order.next_attempt_at) {
+    return `Attempt ${order.attempt}, waiting for its turn.`;
+  }
+  const seconds = Math.ceil((Date.parse(order.next_attempt_at) - nowMs) / 1000);
+  return `Attempt ${order.attempt}, next ${seconds > 0 ? `in ${seconds}\u00a0s` : "any moment"}.`;
+}
+
+export function aboutMoney(order) {
+  const total = money(order.total, order.currency);
+  switch (order.charge) {
+    case "charged":
+      return `You were charged ${total}.`;
+    case "charging":
+      return `We're charging ${total} to your card.`;
+    case "failed":
+      return "We couldn't charge your card.";
+    default:
+      return order.status === "confirmed"
+        ? `We're about to charge ${total} to your card.`
+        : `You have not been charged.${aboutHold(order, total)}`;
+  }
+}
+
+function aboutHold(order, total) {
+  if (order.hold === "none") {
+    return "";
+  }
+  if (isFinal(order)) {
+    return order.hold === "held"
+      ? ` We're releasing the hold of ${total} on your card.`
+      : " We're releasing any hold on your card.";
+  }
+  return order.hold === "held" ? ` ${total} is on hold on your card.` : " Your card may show a temporary hold.";
+}
+
+export function outcome(entry) {
+  return OUTCOMES[entry.outcome] ?? label(entry.outcome);
+}
+
+/** How many steps lie behind it. An order that was turned down is `done`, so its history says where it stopped. */
+export function stepsDone(order) {
+  if (order.status === "confirmed") {
+    return STEPS.length;
+  }
+  const stoppedAt = { payment_declined: 0, out_of_stock: 1, undeliverable: 2 }[order.reason];
+  const outcomes = new Set(order.history.map((entry) => entry.outcome));
+  const passed = ["authorized", "reserved", "booked"].filter((word) => outcomes.has(word)).length;
+  return isFinal(order) ? (stoppedAt ?? passed) : STEPS.indexOf(order.step);
+}

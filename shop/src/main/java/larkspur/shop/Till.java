@@ -1,0 +1,57 @@
+package larkspur.shop;
+
+import java.util.List;
+import java.util.Map;
+import larkspur.client.Address;
+import larkspur.client.Line;
+import larkspur.client.NewOrder;
+import larkspur.client.OrderClient;
+import larkspur.client.Placement;
+import larkspur.transport.HttpResponse;
+
+/** Prices a basket and places its order. The browser says only what, and how many. */
+record Till(OrderClient orders) {
+    static final List<Product> PRODUCTS = List.of(
+            new Product("BLUE-TEAPOT", "Blue teapot", 3400),
+            new Product("STONEWARE-MUG", "Stoneware mug", 1250),
+            new Product("JASMINE-TEA", "Jasmine tea", 875));
+
+    /** The price is in cents. */
+    record Product(String sku, String name, long price) {}
+
+    /** The key stays the same until the page has a decision, so that a second click can't buy twice. */
+    record Basket(String key, List<Item> items, String name, boolean declinedCard, boolean undeliverable) {}
+
+    record Item(String sku, int quantity) {}
+
+    HttpResponse sell(String customer, Basket basket) {
+        var order = new NewOrder(
+                basket.items().stream().map(Till::priced).toList(),
+                "USD",
+                basket.declinedCard() ? "tok_decline_demo" : "tok_demo",
+                Address.of(
+                        basket.name(),
+                        "1 High Street",
+                        "Springfield",
+                        basket.undeliverable() ? "00000" : "12345",
+                        "US"));
+        return switch (orders.place(customer, basket.key(), order)) {
+            case Placement.Accepted accepted ->
+                Json.of(202, Map.of("id", accepted.order().id()));
+            case Placement.Refused _ ->
+                Json.problem(503, "We can't take orders just now, and yours was not placed. Please try again shortly.");
+            case Placement.Undecided _ ->
+                Json.problem(
+                        503,
+                        "We can't tell yet whether your order was placed. Press the button again: it won't be placed twice.");
+        };
+    }
+
+    private static Line priced(Item item) {
+        return PRODUCTS.stream()
+                .filter(product -> product.sku().equals(item.sku()))
+                .map(product -> new Line(product.sku(), item.quantity(), product.price()))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("The shop doesn't sell that."));
+    }
+}
