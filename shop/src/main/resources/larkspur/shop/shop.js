@@ -141,7 +141,7 @@ function draw() {
           <section class="card stack">
             <div>
               <h2><span class="ordinal">2</span> Break something, and order again</h2>
-              <p class="quiet small">Orders are still taken. Put a provider back to work, and they go through, each charged once.</p>
+              <p class="quiet small">Orders wait while a provider is down. When it is back, each is charged once.</p>
             </div>
             <div>${SWITCHES.map(control)}</div>
           </section>

@@ -14,7 +14,7 @@ export const VERBS = {
     word: "Cancel",
     tone: "bad",
     jobs: "/v1/cancellations",
-    effect: "Holds and stock are released, and the customer is not charged. This can't be undone.",
+    effect: "Each stuck order's hold and stock are released, and its customer is not charged. This can't be undone.",
   },
 };
 

@@ -154,6 +154,9 @@ export const deadLetters = {
 
   async read() {
     [causes] = await Promise.all([api("/v1/dead-letters/causes"), readJobs()]);
+    if (listed && !causes.causes.map(describe).includes(describe(listed.filter))) {
+      listed = null;
+    }
   },
 
   draw() {

@@ -99,7 +99,7 @@ export function alarms(cluster) {
       closed > 0,
       "bad",
       `${title} is down.`,
-      `${closed} of ${counted(gates, "node")} hold back calls: ${operations.join(", ")}. Orders wait for it, up to their retry budget.`,
+      `Calls to ${operations.join(", ")} are held back on ${closed} of ${counted(gates, "node")}. Orders wait for it, up to their retry budget.`,
     );
   }
   raise(
