@@ -1,32 +1,41 @@
 package larkspur.storage;
 
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
  * What one uncommitted entry changed in memory. The rows that it replaced stay in their arenas until it commits, so noting a
  * change copies nothing.
  */
 final class Undo {
-    /** With neither row, it is a deleted range. */
-    private record Change(
-            Layer layer, int before, int after, @Nullable Change earlier) {}
+    private static final int FIRST_ROOM = 32;
 
-    private @Nullable Change last;
+    private Layer[] layers = new Layer[FIRST_ROOM];
+    /** For each change, the row before and the row after. With neither, it is a deleted range. */
+    private int[] rows = new int[2 * FIRST_ROOM];
+
+    private int count;
 
     void note(Layer layer, int before, int after) {
-        last = new Change(layer, before, after, last);
+        if (count == layers.length) {
+            layers = Arrays.copyOf(layers, 4 * count);
+            rows = Arrays.copyOf(rows, 2 * layers.length);
+        }
+        layers[count] = layer;
+        rows[2 * count] = before;
+        rows[2 * count + 1] = after;
+        count++;
     }
 
     /** Later entries must have been reverted first. */
     void revert() {
-        for (; last != null; last = last.earlier) {
-            last.layer.revert(last.before, last.after);
+        for (; count > 0; count--) {
+            layers[count - 1].revert(rows[2 * count - 2], rows[2 * count - 1]);
         }
     }
 
     void commit() {
-        for (; last != null; last = last.earlier) {
-            last.layer.release(last.before);
+        for (; count > 0; count--) {
+            layers[count - 1].release(rows[2 * count - 2]);
         }
     }
 }
