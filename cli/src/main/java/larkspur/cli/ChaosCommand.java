@@ -79,6 +79,12 @@ final class ChaosCommand implements Callable<Integer> {
         requireWithin("--nodes", nodes, FEWEST_NODES, MOST_NODES);
         requireWithin("--rounds", rounds, 1, MOST_ROUNDS);
         requireWithin("--rate", rate, 1, HIGHEST_RATE);
+        if (port != null) {
+            requireWithin("--port", port, 1, ClusterPlan.MAX_PORT);
+        }
+        if (faults != null && faults.isEmpty()) {
+            throw new ParameterException(spec.commandLine(), "--faults names no fault");
+        }
         List<Blow> schedule = Schedule.draw(seed, nodes, faults == null ? List.of(Fault.values()) : faults, rounds);
         if (schedule.stream()
                 .anyMatch(

@@ -30,7 +30,7 @@ record ClusterPlan(
     static final String HOST = "127.0.0.1";
     static final int PORTS = 2 * NodeSettings.PEER_PORT_OFFSET;
     static final int MAX_NODES = NodeSettings.PEER_PORT_OFFSET - 2;
-    private static final int MAX_PORT = 65_536 - PORTS;
+    static final int MAX_PORT = 65_536 - PORTS;
 
     ClusterPlan {
         if (port < 1 || port > MAX_PORT) {
