@@ -25,4 +25,4 @@ Every run kept every promise. All were on four cores of a busy machine, at 100 o
 |---|---|---|
 | Damage in several stores of one node | 5 and 7 halts in a row, each stalling its shards | Each start rebuilt only the store that had failed |
 | A rolling restart, once the directory placed leaders | Stalls of 0.9 to 1.5 s on 10 to 16 shards in 4 runs of 4, against 0.2 s before | A node exited during hand-overs, and left groups with no leader |
-| A node that hears no peer | 2.3 to 3.0 s in 4 runs of 4, though others led after 1.3 s | It answered clients' probes, and held their requests for 3 s |
+| A node that hears no peer | 2.3 to 3.0 s in 4 runs of 4, and in 2 of 3 when cut off both ways, though others led after 1.3 s | It answered clients' probes, and held their requests for 3 s |

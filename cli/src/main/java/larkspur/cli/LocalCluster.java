@@ -108,6 +108,7 @@ final class LocalCluster {
             await(() -> new Readiness(plan, operatorKey).nodeCatchingUp(), startup, CATCH_UP_PATIENCE)
                     .ifPresent(
                             url -> out.println(url + " is still catching up. Stop no other node until it is ready."));
+            forgetGone().forEach(startup::forget);
             save();
             return startup.keep();
         }
@@ -176,13 +177,13 @@ final class LocalCluster {
                 : Optional.of("the node at " + plan.url(id) + " does not answer");
     }
 
-    /** A node that an operator has declared gone halts when it hears so, and is not started again. */
+    /** A node that an operator has declared gone halts when it hears so, and is not started again. Its own map may not say so yet, so all are asked. */
     private List<Member> forgetGone() {
         List<Integer> gone = plan.nodeUrls().stream()
                 .flatMap(url -> api().peek(url.resolve("/v1/nodes")).map(Roll::new).stream())
-                .limit(1)
                 .flatMap(roll ->
                         plan.members().stream().filter(id -> roll.state(id).equals("gone")))
+                .distinct()
                 .toList();
         List<Member> forgotten = gone.stream().map(this::node).toList();
         gone.forEach(id -> plan = plan.without(id));
