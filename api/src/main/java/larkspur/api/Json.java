@@ -1,7 +1,6 @@
 package larkspur.api;
 
 import com.ethlo.time.ITU;
-import java.io.ByteArrayOutputStream;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import larkspur.events.v1.Reason;
+import larkspur.transport.BodyBytes;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;
@@ -42,14 +42,13 @@ final class Json {
     }
 
     static byte[] object(Consumer<JsonGenerator> fields) {
-        // The generator has a buffer of its own, and most answers come out of it in one piece.
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+        BodyBytes bytes = new BodyBytes();
         try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject();
             fields.accept(json);
             json.writeEndObject().writeRaw('\n');
         }
-        return bytes.toByteArray();
+        return bytes.finish();
     }
 
     static <T> void object(JsonGenerator json, String name, T value, BiConsumer<JsonGenerator, T> fields) {

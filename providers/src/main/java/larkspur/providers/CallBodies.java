@@ -1,6 +1,5 @@
 package larkspur.providers;
 
-import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
@@ -9,6 +8,7 @@ import larkspur.events.v1.Line;
 import larkspur.events.v1.ProviderRequest;
 import larkspur.rules.Bytes;
 import larkspur.rules.v1.Call;
+import larkspur.transport.BodyBytes;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -50,7 +50,7 @@ final class CallBodies {
     }
 
     private static byte[] body(Call call, Consumer<JsonGenerator> rest) {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+        BodyBytes bytes = new BodyBytes();
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject();
             json.writeStringProperty("order", call.getReference());
@@ -58,7 +58,7 @@ final class CallBodies {
             rest.accept(json);
             json.writeEndObject();
         }
-        return bytes.toByteArray();
+        return bytes.finish();
     }
 
     private static void card(JsonGenerator json, ProviderRequest request, Basket basket) {
