@@ -22,10 +22,44 @@ the load rehearses against a stand-in in its own process, for at most 4 s.
 
 **The collector.** At 25,000 orders/s G1 paused for 20 to 30 ms every second or two, and those seconds had an accept p99
 near 27 ms against 9 ms in the others. ZGC looked like the answer, and was a wrong guess: at that rate it spent 168 s in the
-kernel against G1's 22 s, and the load fell 15 s behind. The cause was not traced. G1 stays, and a waiting shopper no longer
-keeps its basket; that change was not measured on its own.
+kernel against G1's 22 s, and the load fell 15 s behind. A waiting shopper no longer keeps its basket; that change was not
+measured on its own.
 
-**Knowing what settled.** Holding every open order until the end would take gigabytes for 30 million orders on `plain`, which
-has no reads, and the cluster's own counters would be the cluster grading itself. The history is already split by customer
-for `verify`, so the load reads it back a partition at a time and asks about each order not yet seen final. After 1.5 million
-orders that took about 26 s, the sample of the ledgers included.
+The collectors were tried again later on two cores, against a stand-in on two others, at about 8,000 orders/s. Shoppers live for
+4 s, so G1 copied them all, in pauses of 10 to 20 ms twice a second. One run each:
+
+| Collector | Length | CPU an order | Accept p99 of a usual second | Of the run |
+|---|---|---|---|---|
+| G1, 15 ms goal | 90 s | 87 µs | 10 to 28 ms | 19 ms |
+| G1, 48 MB young, promoted at once | 30 s | 107 µs | 8 to 12 ms | 12 ms |
+| Generational Shenandoah, 2 GB touched first | 30 s | 125 µs | 4 to 8 ms | 19 ms |
+| ZGC, 2 GB touched first | 30 s | 117 µs | 4 to 7 ms | 12 ms |
+| ZGC, aiming at 768 MB | 30 s | 134 µs | 4 to 10 ms | 19 ms |
+| ZGC, up to 3 GB, never given back | 150 s | 90 µs | 4 ms | 37 ms |
+
+The 30 s runs still include compiling. The last run's 37 ms comes from five of its first nine seconds, while the compiler and
+first use of the heap competed for the two cores, so a measured sale should start with a lower rate. The first trial of ZGC had
+let it take 70% of the machine's memory. It probably never came back to a page, and its kernel time was page faults; that
+was not traced.
+
+**Holding writes.** A fixed 4 ms between flushes spares a one-core node packets, but took up to half of a 5 ms median on an idle
+cluster. The rate can't tell the two cases apart: 3,000 orders/s on three nodes and 25,000 on twelve are both some thousands of
+requests a second on a connection. The time that accepts take can, so the load now sends in beats of a third of that, from 0.2
+to 4 ms. At 3,000 orders/s against the stand-in, the median hold is 0.4 ms and the median accept 0.8 ms. Against real nodes that
+took 23 ms, the hold had a median of 2.5 ms. The hold now shows in `send_lag`, where before it was hidden after the time of
+sending. The price is that a lightly loaded node gets more packets, and so spends more CPU on each order.
+
+**Knowing what settled.** The first version read its history back after the run, and asked about each order not yet seen final.
+That took 26 s for 1.5 million orders against the stand-in, and ran at about 5,000 orders/s against real nodes. The options:
+
+| Option | Why not |
+|---|---|
+| Take `settled` from the cluster's counters | The cluster would grade itself |
+| Follow only a sample | `settled` would be an estimate |
+| Poll every order until it is final | An outage would multiply the reads, and `plain` has none |
+
+Instead the last of an order's three reads moved from a random moment within 4 s to 4 s exactly, when nearly all are final. That
+changes the workload a little: more of its reads find a finished order. An order that is still open goes to a file, which is
+read after the run. A read that finds its order open keeps its place in the window for 250 ms, so the reader trails a draining
+backlog without pressing on it. `plain` still reads everything back, at 50,000 orders/s from one thread against the stand-in.
+The ledgers' sample, 200 orders a second, is now looked up during the run.

@@ -1,5 +1,6 @@
 package larkspur.load;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -55,7 +56,7 @@ final class MergeCommand implements Callable<Integer> {
         } catch (LoadException e) {
             err.println(e.getMessage());
         } catch (IOException | UncheckedIOException e) {
-            err.println("Can't merge: " + e);
+            err.println("Can't merge: " + (e instanceof FileSystemException ? e : e.getMessage()));
         }
         return 1;
     }
