@@ -17,7 +17,9 @@ cheaper for the cluster than a random balancer in front of it would be.
 
 **The distribution.** Giving each part its own Zipf distribution would make N hottest customers, and N sets of sale SKUs. Instead
 every thread draws the customer of every order of the sale, and goes on only with its own. The parts together are exactly the
-sale of one load, and a test compares their keys. That draw is work that grows with the whole sale on each thread. SCAN
+sale of one load, and a test compares their keys. That draw is work that grows with the whole sale on each thread. In a
+sale of 400,000 orders/s, a thread with a thousandth of the customers used 17% of a core, its own orders included. At a million a
+second it would be worth sharing the draw among a process's threads.
 
 **The result.** Percentiles don't add, so each part stores a histogram of each kind for each second, and a load sums itself up
 through the same code as `merge`. That also allowed the worst minute to begin at any second, which is stricter than minutes of the

@@ -40,7 +40,8 @@ The collectors were tried again later on two cores, against a stand-in on two ot
 The 30 s runs still include compiling. The last run's 37 ms comes from five of its first nine seconds, while the compiler and
 first use of the heap competed for the two cores, so a measured sale should start with a lower rate. The first trial of ZGC had
 let it take 70% of the machine's memory. It probably never came back to a page, and its kernel time was page faults; that
-was not traced.
+was not traced. The launcher now uses the last row. A run of 630 s with it, at 12,500 orders/s on the same two cores, had a
+p99 of 2.7 ms in its median second but 59 ms in its worst minute, which held the step up from 1,500: two cores are too few for that.
 
 **Holding writes.** A fixed 4 ms between flushes spares a one-core node packets, but took up to half of a 5 ms median on an idle
 cluster. The rate can't tell the two cases apart: 3,000 orders/s on three nodes and 25,000 on twelve are both some thousands of
