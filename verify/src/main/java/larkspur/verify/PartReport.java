@@ -46,6 +46,9 @@ record PartReport(
             .build();
 
     static PartReport read(Path file) throws IOException {
+        if (!Files.isRegularFile(file)) {
+            throw new IOException("There is no file " + file);
+        }
         byte[] saved = Files.readAllBytes(file);
         if (saved.length == 0) {
             throw new IOException(file + " is empty: its part has not finished");
