@@ -1,6 +1,7 @@
 # Checking a whole sale in bounded memory
 
 A sale leaves 30 million orders, each with about seven answers in the history and four lines in the ledgers. No heap holds that.
+[Verifying in parts](verifying-in-parts.md) later removed the second sort and rebuilt the audit.
 
 ## Decisions
 
