@@ -13,7 +13,9 @@ final class Segment {
     static final String SUFFIX = ".log";
     static final int HEADER_BYTES = 16;
     static final int SECTOR_BYTES = 512;
+    static final int PAGE_BYTES = 4096;
 
+    private static final byte[] ZEROS = new byte[PAGE_BYTES];
     private static final int LENGTH_AT = 4;
     private static final int NUMBER_AT = 8;
     private static final int ZEROING_BYTES = 1 << 20;
@@ -52,12 +54,13 @@ final class Segment {
         return end;
     }
 
-    /** Writes and syncs the buffer up to its position. It must start with room for the header, and have a sector to spare. */
+    /** Writes and syncs the buffer up to its position. It must start with room for the header, and have a page to spare. */
     void append(ByteBuffer frame) {
         int length = frame.position();
         frame.putInt(LENGTH_AT, length).putLong(NUMBER_AT, number);
         frame.putInt(0, checksum(frame, 0, length));
-        frame.put(new byte[padded(length) - length]);
+        // The kernel reads a page that is not cached before it writes only a part of it.
+        frame.put(ZEROS, 0, Math.floorMod(-(end + length), PAGE_BYTES));
         file.write(end, frame.flip());
         file.sync();
         end = Math.addExact(end, padded(length));

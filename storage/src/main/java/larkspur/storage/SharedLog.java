@@ -128,7 +128,7 @@ public final class SharedLog implements AutoCloseable {
         if (group.markUnsynced()) {
             unsynced.add(group);
         }
-        int needed = frame.position() + 1 + group.name().length + fieldBytes + Segment.SECTOR_BYTES;
+        int needed = frame.position() + 1 + group.name().length + fieldBytes + Segment.PAGE_BYTES;
         if (needed > frame.capacity()) {
             frame = ByteBuffer.allocate(2 * needed).put(frame.flip());
         }

@@ -164,7 +164,9 @@ class SharedLogTest {
     @Test
     void refusesAnUnknownVersionByName() {
         Segment segment = new Segment(disk, 1);
-        segment.append(ByteBuffer.allocate(1024).position(Segment.HEADER_BYTES).put((byte) 2));
+        segment.append(ByteBuffer.allocate(2 * Segment.PAGE_BYTES)
+                .position(Segment.HEADER_BYTES)
+                .put((byte) 2));
         segment.close();
         assertThatThrownBy(this::restart)
                 .isExactlyInstanceOf(StorageFailure.class)
