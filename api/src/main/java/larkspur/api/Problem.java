@@ -81,6 +81,11 @@ final class Problem extends RuntimeException {
                         409,
                         "hold_expired",
                         "The hold on the card has expired or is about to. Cancel the order instead.");
+            case NOT_DISMISSIBLE ->
+                new Problem(
+                        409,
+                        "not_dismissible",
+                        "Only a final order's refused capture, void or release can be dismissed.");
             case BAD_CURSOR -> badCursor();
             case UNRECOGNIZED -> unavailable("A newer node gave an answer that this one can't read.");
         };

@@ -407,6 +407,28 @@ class IntakeTest {
     }
 
     @Test
+    void aRefusedVoidCanBeDismissedAndLeavesNothingOwed() {
+        Order order = bench.place("key");
+        Request.Builder dismiss = Request.newBuilder().setDismiss(RulesBench.nameOf(order));
+        bench.payment.answer("authorized");
+        bench.stock.abandon(false);
+        assertThat(bench.ask(dismiss).getRefusal()).isEqualTo(Refusal.NOT_DISMISSIBLE);
+        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.payment.answer("already_captured");
+
+        assertThat(bench.ask(dismiss).getOrder())
+                .extracting(Order::getStatus, Order::getHold)
+                .containsExactly(Status.CANCELLED, Hold.UNKNOWN);
+        bench.deliverAll();
+        assertThat(bench.payment.calls).isEmpty();
+        assertThat(bench.payment.rows).isEmpty();
+        assertThat(bench.ask(Request.newBuilder().setReadBacklog(true)).getBacklog())
+                .extracting(backlog -> backlog.getDeadLetters(), backlog -> backlog.getFinishing())
+                .containsExactly(0L, 0L);
+        assertThat(bench.ask(dismiss).getRefusal()).isEqualTo(Refusal.NOT_DISMISSIBLE);
+    }
+
+    @Test
     void aReplayNeedsAHoldThatOutlastsBothWarehouseBudgetsByAnHour() {
         Order order = bench.place("key");
         long margin = RulesBench.RETRY_BUDGET.multipliedBy(2).plusHours(1).toMillis();

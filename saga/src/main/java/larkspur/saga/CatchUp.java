@@ -7,7 +7,8 @@ package larkspur.saga;
  * <p>Each call that joins a queue pays for one to leave. On top of that comes an extra rate, which rises while the loop's timers
  * are punctual and falls while they are late. It rises slowly, because most of a call's cost comes a second later, with its
  * answer and the steps that follow. An old order costs more than a new one, since its rows are on disk. So a node that is close
- * to turning orders away lets the queue grow instead.
+ * to turning orders away lets an outage's queue grow instead. Any other queue means that the node takes more than it can
+ * settle, and must not grow.
  */
 final class CatchUp {
     /** A tenth of the lateness at which new orders are turned away. */
@@ -35,13 +36,15 @@ final class CatchUp {
     private double pay = 1;
     private double credit = MOST_CREDIT;
     private long polledAt;
+    /** What a new leader finds may be an outage's. */
+    private boolean afterOutage = true;
 
     CatchUp(long nowNanos) {
         this.polledAt = nowNanos;
     }
 
     void queued() {
-        credit = Math.min(MOST_CREDIT, credit + pay);
+        credit = afterOutage ? Math.min(MOST_CREDIT, credit + pay) : credit + 1;
     }
 
     boolean allows() {
@@ -50,6 +53,24 @@ final class CatchUp {
 
     void started() {
         credit--;
+    }
+
+    /** All that could start has. Credit is cut only now, since a long tick brings more calls than may be saved up. */
+    void rest() {
+        credit = Math.min(MOST_CREDIT, credit);
+    }
+
+    /** Calls are waiting for a provider that is down. */
+    void outage() {
+        if (!afterOutage) {
+            afterOutage = true;
+            pay = 1;
+        }
+    }
+
+    /** No call is due. */
+    void caughtUp() {
+        afterOutage = false;
     }
 
     /** A timer has run, as one does every few milliseconds while calls wait. The extra rate is the node's, and its stores divide it. */
@@ -61,7 +82,7 @@ final class CatchUp {
     private void adjust(double latenessNanos, boolean needed, long until, int stores) {
         double seconds = (until - polledAt) / 1e9;
         polledAt = until;
-        credit = Math.min(MOST_CREDIT, credit + extraPerSecond * seconds / stores);
+        credit += Math.clamp(MOST_CREDIT - credit, 0, extraPerSecond * seconds / stores);
 
         double room = RISE * (1 - latenessNanos / TOLERATED_LATENESS_NANOS);
         double slope = Math.clamp(room, STEEPEST_FALL, needed ? RISE : UNNEEDED_FALL);

@@ -2,7 +2,6 @@ package larkspur.saga;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.platform.Loop;
@@ -23,25 +22,20 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
     private final Loop loop;
     private final Answerer<Q, R> service;
     private final Function<StoreId, @Nullable Reign> reigns;
-    private final BooleanSupplier overloaded;
+    private final Admission admission;
 
-    Desk(
-            Surroundings world,
-            Answerer<Q, R> service,
-            Function<StoreId, @Nullable Reign> reigns,
-            BooleanSupplier overloaded) {
+    Desk(Surroundings world, Answerer<Q, R> service, Function<StoreId, @Nullable Reign> reigns, Admission admission) {
         this.loop = world.loop();
         this.service = service;
         this.reigns = reigns;
-        this.overloaded = overloaded;
+        this.admission = admission;
     }
 
     void serve(StoreId store, Q request, long waitNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
         Reign reign = reigns.apply(store);
         if (reign == null) {
             onTrouble.accept(Trouble.NOT_LEADER);
-        } else if (mustShed(reign, request)
-                || (waitNanos > 0 && reign.watchers().count() >= MOST_WAITING)) {
+        } else if (!admits(reign, request) || (waitNanos > 0 && reign.watchers().count() >= MOST_WAITING)) {
             onTrouble.accept(Trouble.OVERLOADED);
         } else {
             new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble).run();
@@ -54,9 +48,17 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         return reign != null && !reign.questions().add(question);
     }
 
-    private boolean mustShed(Reign reign, Q request) {
-        return service.isSheddable(request)
-                && (overloaded.getAsBoolean() || reign.store().uncommittedBytes() > MOST_UNCOMMITTED_BYTES);
+    private boolean admits(Reign reign, Q request) {
+        if (!service.isSheddable(request)) {
+            return true;
+        }
+        boolean room = reign.store().uncommittedBytes()
+                        <= MOST_UNCOMMITTED_BYTES / reign.share().stores()
+                && admission.hasRoom();
+        if (room) {
+            admission.take();
+        }
+        return room;
     }
 
     private final class Visit implements Runnable {

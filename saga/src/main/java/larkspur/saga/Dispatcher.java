@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 final class Dispatcher {
     private static final Duration GATE_POLL = Duration.ofMillis(5);
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
-    private static final int STARTS_A_TICK = 256;
     private static final int ABANDONS_AT_A_TIME = 200;
 
     private record Operation(Gate.Circuit circuit, TaskQueue first, TaskQueue retries) {}
@@ -65,6 +64,7 @@ final class Dispatcher {
             startWaiting(operation, operation.retries());
             startWaiting(operation, operation.first());
         }
+        catchUp.rest();
         arrivals.forEach(this::admit);
         arrivals.clear();
         pollWhileWaiting();
@@ -160,7 +160,7 @@ final class Dispatcher {
     }
 
     private void startWaiting(Operation operation, TaskQueue queue) {
-        for (int started = 0; started < STARTS_A_TICK && catchUp.allows() && isDue(queue); started++) {
+        while (catchUp.allows() && isDue(queue)) {
             Gate.Permit permit = tryAcquire(operation, queue);
             if (permit == null) {
                 return;
@@ -190,9 +190,15 @@ final class Dispatcher {
         for (Operation operation : operations.values()) {
             boolean due = isDue(operation.first()) || isDue(operation.retries());
             waiting |= due;
-            hopeful |= due && !operation.circuit().isDown();
+            boolean down = due && operation.circuit().isDown();
+            hopeful |= due && !down;
+            if (down) {
+                catchUp.outage();
+            }
         }
-        if (waiting) {
+        if (!waiting) {
+            catchUp.caughtUp();
+        } else {
             polling = true;
             Loop loop = reign.world().loop();
             Duration delay = hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN;

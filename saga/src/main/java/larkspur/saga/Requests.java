@@ -2,14 +2,15 @@ package larkspur.saga;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
@@ -48,9 +49,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final Post post;
     private final Answerer<Q, R> service;
     private final Desk<Q, R> desk;
+    private final Admission admission;
     private final Map<Integer, Route> routes = new HashMap<>();
-    /** Those that wait for no change, oldest first. All have the same patience, so the sweep stands in for their timers. */
-    private final Queue<Pending> hurried = new ArrayDeque<>();
     /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
     private final long life;
 
@@ -59,12 +59,13 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private int pendingCount;
     private boolean sweeping;
 
-    Requests(Surroundings world, Post post, Answerer<Q, R> service, Desk<Q, R> desk) {
+    Requests(Surroundings world, Post post, Answerer<Q, R> service, Desk<Q, R> desk, Admission admission) {
         this.world = world;
         this.loop = world.loop();
         this.post = post;
         this.service = service;
         this.desk = desk;
+        this.admission = admission;
         this.life = world.random().nextLong();
         this.lastId = life;
     }
@@ -81,6 +82,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             sweeping = true;
             loop.schedule(SWEEP_PERIOD, this::sweep);
         }
+    }
+
+    /**
+     * Lets a caller turn new work away before it spends anything on reading it.
+     *
+     * @return for how long this node has been overloaded, or nothing if the caller may {@link #ask}
+     */
+    public Optional<Duration> overloadedFor() {
+        return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
     }
 
     void serve(int fromNode, StoreId store, Question question) {
@@ -106,7 +116,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     void take(int shard, Response response) {
         Route route = routes.get(shard);
-        Pending pending = route == null ? null : route.pending.get(response.getId());
+        Pending pending = route == null ? null : route.find(response.getId());
         if (pending == null || !pending.heeds(response.getTerm())) {
             return;
         }
@@ -118,13 +128,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     }
 
     private void sweep() {
-        long now = loop.nanoTime();
-        while (!hurried.isEmpty()
-                && (hurried.element().finished || now - hurried.element().askedNanos >= PATIENCE.toNanos())) {
-            hurried.remove().fail(Failure.UNAVAILABLE);
-        }
         List.copyOf(routes.values()).forEach(Route::sweep);
-        sweeping = pendingCount > 0 || !hurried.isEmpty();
+        sweeping = pendingCount > 0;
         if (sweeping) {
             loop.schedule(SWEEP_PERIOD, this::sweep);
         }
@@ -138,7 +143,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** The requests on their way to one shard, and the leader that they were sent to. */
     private final class Route {
         final StoreId store;
-        final Map<Long, Pending> pending = new LinkedHashMap<>();
+        /** Oldest first. All have the same patience, so the sweep stands in for a timer for each. */
+        final SequencedMap<Long, Pending> hurried = new LinkedHashMap<>();
+        /** Those that may wait for a change, and have timers. */
+        final Map<Long, Pending> waiting = new LinkedHashMap<>();
+
         final List<Pending> turnedAway = new ArrayList<>();
         Leadership leader;
         long heardNanos;
@@ -159,16 +168,28 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 }
             }
             pendingCount++;
-            pending.put(request.id, request);
+            request.list().put(request.id, request);
             request.send();
+        }
+
+        @Nullable
+        Pending find(long id) {
+            Pending request = hurried.get(id);
+            return request != null ? request : waiting.get(id);
         }
 
         void sweep() {
             if (!inUse) {
                 return;
             }
+            while (!hurried.isEmpty() && hurried.firstEntry().getValue().isOverdue()) {
+                hurried.firstEntry().getValue().fail(Failure.UNAVAILABLE);
+            }
             Leadership now = post.leadership(store);
-            List<Pending> again = new ArrayList<>(now.equals(leader) ? turnedAway : pending.values());
+            List<Pending> again = now.equals(leader)
+                    ? List.copyOf(turnedAway)
+                    : Stream.concat(hurried.values().stream(), waiting.values().stream())
+                            .toList();
             if (!turnedAway.isEmpty() || loop.nanoTime() - heardNanos > SUSPICIOUS_SILENCE.toNanos()) {
                 heardNanos = loop.nanoTime();
                 post.doubt(store);
@@ -176,14 +197,13 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             leader = now;
             turnedAway.clear();
             again.forEach(Pending::sendAgain);
-            inUse = !pending.isEmpty();
+            inUse = !hurried.isEmpty() || !waiting.isEmpty();
         }
     }
 
     private final class Pending {
         final long id = ++lastId;
-        final long askedNanos = loop.nanoTime();
-        boolean finished;
+        private final long askedNanos = loop.nanoTime();
         private final Route route;
         private final Q request;
         private final long waitUntilNanos;
@@ -195,6 +215,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private int latestTerm = 1;
 
         private boolean mayHaveBeenServed;
+        private boolean finished;
 
         Pending(Route route, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
             this.route = route;
@@ -203,12 +224,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
             this.onReply = onReply;
             this.onFailure = onFailure;
-            if (wait.isZero()) {
-                this.deadline = null;
-                hurried.add(this);
-            } else {
-                this.deadline = loop.schedule(PATIENCE.plus(wait), () -> fail(Failure.UNAVAILABLE));
-            }
+            this.deadline = wait.isZero() ? null : loop.schedule(PATIENCE.plus(wait), () -> fail(Failure.UNAVAILABLE));
+        }
+
+        Map<Long, Pending> list() {
+            return deadline == null ? route.hurried : route.waiting;
+        }
+
+        boolean isOverdue() {
+            return loop.nanoTime() - askedNanos >= PATIENCE.toNanos();
         }
 
         void send() {
@@ -289,7 +313,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 return false;
             }
             finished = true;
-            route.pending.remove(id);
+            list().remove(id);
             pendingCount--;
             if (deadline != null) {
                 deadline.cancel();

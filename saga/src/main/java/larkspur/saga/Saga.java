@@ -49,8 +49,9 @@ public final class Saga {
      */
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
             Answerer<Q, R> service, BooleanSupplier overloaded) {
+        Admission admission = new Admission(world.loop(), overloaded);
         Requests<Q, R> requests =
-                new Requests<>(world, post, service, new Desk<>(world, service, this::reign, overloaded));
+                new Requests<>(world, post, service, new Desk<>(world, service, this::reign, admission), admission);
         desks.put(service.name(), requests);
         return requests;
     }

@@ -38,6 +38,15 @@ class CatchUpTest {
     }
 
     @Test
+    void butNotOneThatNoOutageLeft() {
+        Node node = new Node(2000, 1800);
+        node.catchUp.caughtUp();
+        node.run(30);
+
+        assertThat(node.run(30)).isGreaterThan(2000);
+    }
+
+    @Test
     void aPaceFoundInAQuietHourIsForgotten() {
         Node node = new Node(0, 20_000);
         node.run(30);
@@ -91,6 +100,7 @@ class CatchUpTest {
             for (; catchUp.allows(); calls++) {
                 catchUp.started();
             }
+            catchUp.rest();
             costs.add(new Cost(now + 1_000_000_000, calls));
             double due = 0;
             while (costs.getFirst().dueAt() <= now) {

@@ -104,9 +104,9 @@ final class Backlogs {
         };
     }
 
-    /** What waits for an operator is not on its way. */
+    /** What waits for an operator, or was dismissed by one, is not on its way. */
     private static Tally finishing(OrderRow row, boolean owed) {
-        return owed && row.getLettersCount() == 0 ? Tally.FINISHING : Tally.FINISHED;
+        return owed && row.getLettersCount() == 0 && !row.getDismissed() ? Tally.FINISHING : Tally.FINISHED;
     }
 
     private static Totals.Builder add(Totals.Builder totals, Tally tally, int delta) {

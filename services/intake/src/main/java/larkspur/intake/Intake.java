@@ -11,6 +11,7 @@ import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Verb;
 import larkspur.rules.Answerer;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
@@ -95,8 +96,9 @@ public final class Intake implements Answerer<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
-            case REPLAY -> interventions.replay(tx, request.getReplay());
-            case CANCEL -> interventions.cancel(tx, request.getCancel());
+            case REPLAY -> interventions.answer(tx, Verb.REPLAY, request.getReplay());
+            case CANCEL -> interventions.answer(tx, Verb.CANCEL, request.getCancel());
+            case DISMISS -> interventions.answer(tx, Verb.DISMISS, request.getDismiss());
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->
@@ -114,7 +116,7 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public boolean isRepeatable(Request request) {
-        return !request.hasReplay() && !request.hasCancel();
+        return !request.hasReplay() && !request.hasCancel() && !request.hasDismiss();
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.Optional;
 import larkspur.events.Events;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Replayed;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Action;
@@ -24,7 +25,7 @@ import larkspur.intake.v1.Verb;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
 
-/** An operator's replay or cancellation of one order. Both are decided here, one at a time, so they can't race. */
+/** An operator's replay, cancellation or dismissal of one order. All are decided here, one at a time, so they can't race. */
 final class Interventions {
     /** For what spends no budget: waiting for a turn, and the capture. */
     private static final Duration SLACK = Duration.ofHours(1);
@@ -37,20 +38,17 @@ final class Interventions {
         this.holdMargin = retryBudget.multipliedBy(2).plus(SLACK);
     }
 
-    Reply.Builder replay(Transaction tx, OrderName name) {
-        return answer(tx, Verb.REPLAY, name);
-    }
-
-    Reply.Builder cancel(Transaction tx, OrderName name) {
-        return answer(tx, Verb.CANCEL, name);
-    }
-
     /** Returns why not, or nothing if it is done. */
     Optional<Refusal> apply(Verb verb, StoredOrder order) {
-        return verb == Verb.CANCEL ? cancelStuck(order) : replayParked(order);
+        return switch (verb) {
+            case REPLAY -> replayParked(order);
+            case CANCEL -> cancelStuck(order);
+            case DISMISS -> dismissRefused(order);
+            case STOP, UNRECOGNIZED -> throw new IllegalArgumentException(verb + " is nothing to do to an order");
+        };
     }
 
-    private Reply.Builder answer(Transaction tx, Verb verb, OrderName name) {
+    Reply.Builder answer(Transaction tx, Verb verb, OrderName name) {
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
         if (order.isEmpty()) {
             return Storefront.refuse(Refusal.NOT_FOUND);
@@ -90,6 +88,7 @@ final class Interventions {
         order.change(row -> {
             DeadLetters.removeAll(order, row);
             History.add(row, row.getStep(), Outcome.REPLAYED, order.age());
+            row.clearDismissed();
             if (stuck) {
                 Attempts.restart(tx, row.setStatus(Status.REPLAYING).setReplays(row.getReplays() + 1));
             }
@@ -112,6 +111,28 @@ final class Interventions {
         if (step == Step.PAYMENT && row.getCharge() == Charge.FAILED) {
             row.setCharge(Charge.CHARGING);
         }
+    }
+
+    /** Not a refused unbooking, since the release of the goods and the hold waits for that. */
+    private static Optional<Refusal> dismissRefused(StoredOrder order) {
+        List<OrderRow.Letter> letters = order.row().getLettersList();
+        if (!order.isFinal()
+                || letters.isEmpty()
+                || letters.stream()
+                        .anyMatch(letter ->
+                                letter.getReason() != Reason.PROVIDER_REFUSED || letter.getStep() == Step.SHIPPING)) {
+            return Optional.of(Refusal.NOT_DISMISSIBLE);
+        }
+        order.change(row -> {
+            DeadLetters.removeAll(order, row);
+            row.setDismissed(true);
+            if (row.getHold() == Hold.HELD && letters.stream().anyMatch(letter -> letter.getStep() == Step.PAYMENT)) {
+                row.setHold(Hold.UNKNOWN);
+            }
+        });
+        letters.forEach(letter -> order.publish(Steps.replayed(
+                letter.getStep(), Replayed.newBuilder().setDismiss(true).build())));
+        return Optional.empty();
     }
 
     private static Optional<Refusal> cancelStuck(StoredOrder order) {

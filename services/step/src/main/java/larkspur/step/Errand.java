@@ -151,6 +151,12 @@ public final class Errand {
         save(next);
     }
 
+    void dismiss() {
+        if (row != null && row.getPhase() == Phase.FOLLOWING_UP && row.hasRefused()) {
+            delete();
+        }
+    }
+
     boolean isNew() {
         return row == null;
     }

@@ -137,7 +137,11 @@ public final class StepService implements Caller {
                 work.tx().redeliver(parked.toBuilder().setReplay(work.replay()).build());
             }
         }
-        errand(work).replay(replay.getResume());
+        if (replay.getDismiss()) {
+            errand(work).dismiss();
+        } else {
+            errand(work).replay(replay.getResume());
+        }
     }
 
     /** A replay of follow-ups alone holds nothing up: the one that resumes the order may still be on its way. */
