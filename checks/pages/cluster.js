@@ -84,9 +84,13 @@ export class Cluster {
     );
   }
 
-  async gatesAreOpen() {
+  async status() {
     const headers = { authorization: `Bearer ${this.file.operator_key}` };
-    const { nodes } = await (await fetch(`${this.url(1)}/v1/cluster`, { headers })).json();
+    return (await fetch(`${this.url(1)}/v1/cluster`, { headers })).json();
+  }
+
+  async gatesAreOpen() {
+    const { nodes } = await this.status();
     return nodes.every((node) => node.up && node.gates.every((gate) => gate.down_operations.length === 0));
   }
 

@@ -135,11 +135,11 @@ describe("the pages", () => {
       undeliverable: false,
       items: [{ sku: "JASMINE-TEA", quantity: 1 }],
     };
-    const post = async (type, body) =>
+    const post = async (type, body, cookie = "larkspur_guest=guest-0123456789ab") =>
       (
         await fetch(`${url}/api/orders`, {
           method: "POST",
-          headers: { "content-type": type },
+          headers: { "content-type": type, cookie },
           body: JSON.stringify(body),
         })
       ).status;
@@ -147,11 +147,41 @@ describe("the pages", () => {
       assert.equal(await post("application/json", { ...basket, items }), 400, JSON.stringify(items));
     }
     assert.equal(await post("text/plain", basket), 415);
+    assert.equal(await post("application/json", basket, "larkspur_guest=ada"), 403);
 
     const { token } = await (await fetch(`${url}/api/pass`, { headers: { cookie: "larkspur_guest=ada" } })).json();
     assert.match(JSON.parse(Buffer.from(token.split(".")[1], "base64url")).sub, /^guest-/);
     const [response] = await once(get(`${url}/api/pass`, { headers: { host: "shop.invalid" } }), "response");
     assert.equal(response.resume().statusCode, 403);
+  });
+
+  test("the console pages through a large fleet, and shows its zones and moves", async () => {
+    const page = await openConsole(0, DESKTOP);
+    const real = await cluster.status();
+    const fleet = Array.from({ length: 102 }, (_, id) => ({ ...real.nodes[0], id, zone: id % 2 ? "west" : "east" }));
+    fleet[1] = { ...fleet[1], state: "lost", up: false };
+    const group = {
+      service: "orders",
+      shard: 7,
+      state: "repairing",
+      voters: [0, 1, 2],
+      learners: [3],
+      target: [0, 2, 3],
+    };
+    const moves = { ...real.moves, repairing: 1, groups: [group] };
+    await page.route("**/v1/cluster", (route) =>
+      route.fulfill({ json: { ...real, moves, nodes: fleet.slice(0, 100), next_cursor: "100" } }),
+    );
+    await page.route("**/v1/cluster?cursor=100", (route) =>
+      route.fulfill({ json: { nodes: fleet.slice(100), next_cursor: null } }),
+    );
+
+    await link(page, "Nodes").click();
+    await page.reload();
+    await sees(page, "east: 50 of 50 up · west: 49 of 50 up");
+    await sees(page.locator("tr", { hasText: "orders 7" }), "Repairing");
+    await page.getByText("Next nodes").click();
+    await sees(page, "Node 101");
   });
 
   test("when a node dies, its pages say so, the others show it, and the shop carries on", async () => {

@@ -53,6 +53,12 @@ final class RequestCost {
         measure("all time out after 1 s", 75_000, PLACE, Duration.ofSeconds(1), _ -> _ -> {});
         measure("API, place", 500, PLACE, minute, RequestCost::api);
         measure("API, read", 500, READ, minute, RequestCost::api);
+        measure(
+                "API, read with a token",
+                500,
+                HttpRequest.get(READ.path(), TokensTest.bearerFor("alice")),
+                minute,
+                RequestCost::api);
     }
 
     private static HttpHandler api(NettyLoop loop) {

@@ -6,7 +6,7 @@ import { overview } from "./console/overview.js";
 import { badge, notice } from "./console/parts.js";
 import { pollIntervalMs, Readings } from "./console/readings.js";
 import { api, isSignedIn, signIn, signOut } from "./console/session.js";
-import { moment, number } from "./format.js";
+import { moment, short } from "./format.js";
 import { pause } from "./http.js";
 import { html, render } from "./lit-html.js";
 
@@ -114,7 +114,7 @@ function consolePage() {
   const { view, address } = place();
   const parked = state.cluster?.backlog.dead_letters;
   const link = ([name, each]) => html`<a href="#/${name}" aria-current=${each === view ? "page" : "false"}>
-    ${each.title}${each === deadLetters && parked > 0 ? html`<span class="count">${number(parked)}</span>` : ""}</a>`;
+    ${each.title}${each === deadLetters && parked > 0 ? html`<span class="count">${short(parked)}</span>` : ""}</a>`;
   document.title = `${view.title} · Larkspur`;
   return html`<header class="bar">
       ${brand}

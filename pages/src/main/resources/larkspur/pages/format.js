@@ -19,6 +19,11 @@ export function number(value) {
   return value == null ? "–" : value.toLocaleString(undefined, { maximumFractionDigits: value < 10 ? 1 : 0 });
 }
 
+/** As in 2.25M. */
+export function short(value) {
+  return value.toLocaleString(undefined, { notation: "compact", maximumSignificantDigits: 3 });
+}
+
 export function millis(value) {
   return value == null ? "–" : `${number(value)} ms`;
 }

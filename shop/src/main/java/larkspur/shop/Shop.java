@@ -6,7 +6,7 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import larkspur.pages.Site;
 import larkspur.transport.HttpRequest;
@@ -39,15 +39,17 @@ final class Shop {
         if (file != null) {
             return file;
         }
-        String guest = guest(request);
+        Optional<String> guest = COOKIE.matcher(String.valueOf(request.headers().get("cookie")))
+                .results()
+                .map(cookie -> cookie.group(1))
+                .findFirst();
         return switch (request.method() + " " + request.path()) {
             case "GET /api/products" -> Json.of(200, Till.PRODUCTS);
             case "GET /api/pass" ->
-                Json.of(200, passes.issue(guest))
-                        .with(
-                                "set-cookie",
-                                "larkspur_guest=" + guest + "; Path=/api; HttpOnly; SameSite=Strict; Max-Age=2592000");
-            case "POST /api/orders" -> till.sell(guest, Json.read(request, Till.Basket.class));
+                welcome(guest.orElseGet(() -> "guest-" + HexFormat.of().toHexDigits(RANDOM.nextLong(), 12)));
+            case "POST /api/orders" ->
+                guest.map(known -> till.sell(known, Json.read(request, Till.Basket.class)))
+                        .orElseGet(() -> Json.problem(403, "The shop needs its cookie to know whose order this is."));
             case "GET /api/switches" -> Json.of(200, switches.read());
             case "PUT /api/switches" -> {
                 switches.set(Json.read(request, Switches.Flip.class));
@@ -57,8 +59,10 @@ final class Shop {
         };
     }
 
-    private static String guest(HttpRequest request) {
-        Matcher known = COOKIE.matcher(String.valueOf(request.headers().get("cookie")));
-        return known.find() ? known.group(1) : "guest-" + HexFormat.of().toHexDigits(RANDOM.nextLong(), 12);
+    private HttpResponse welcome(String guest) throws InterruptedException {
+        return Json.of(200, passes.issue(guest))
+                .with(
+                        "set-cookie",
+                        "larkspur_guest=" + guest + "; Path=/api; HttpOnly; SameSite=Strict; Max-Age=2592000");
     }
 }

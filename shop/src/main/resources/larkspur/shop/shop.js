@@ -155,7 +155,7 @@ function draw() {
   );
 }
 
-draw();
+// Nothing is drawn before the first pass, whose cookie an order needs.
 for (;;) {
   await attempt(async () => {
     await renewPass(false);

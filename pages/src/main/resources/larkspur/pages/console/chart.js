@@ -1,10 +1,9 @@
 // A line chart of the readings, which follows its box and the colour scheme.
-import { number } from "../format.js";
+import { number, short } from "../format.js";
 import uPlot from "../uPlot.esm.js";
 import { SPAN_S } from "./readings.js";
 
 const HEIGHT = 190;
-const SHORT = new Intl.NumberFormat(undefined, { notation: "compact", maximumSignificantDigits: 3 });
 
 export class Chart {
   element = document.createElement("div");
@@ -39,7 +38,7 @@ export class Chart {
             ...axis,
             size: 42,
             grid: { width: 1, stroke: () => this.#colour("line") },
-            values: (_, ticks) => ticks.map(SHORT.format),
+            values: (_, ticks) => ticks.map(short),
           },
         ],
         series: [

@@ -69,7 +69,7 @@ function propose(verb, filter) {
     if (matched === 0) {
       return { content: notice("plain", "Nothing matches any more.") };
     }
-    const content = html`<p><strong>${counted(matched, "dead letter")}</strong> ${matched === 1 ? "matches" : "match"} now${matched > 3 ? ", such as" : ""}:</p>
+    const content = html`<p><strong>${counted(matched, "dead letter")}</strong> ${matched === 1 ? "matches" : "match"} now${matched > 1 ? ", such as" : ""}:</p>
       ${letterTable(sample.dead_letters, (letter) => html`<code>${letter.order}</code>`)}
       <p class="quiet">The job also takes any that are parked before it starts.</p>`;
     return { content, button: `${word} ${counted(matched, "order")}`, act };

@@ -71,7 +71,13 @@ function moves({ groups, moving, repairing, degraded }) {
     State: (group) => badge({ degraded: "bad", repairing: "warn" }[group.state] ?? "busy", label(group.state)),
     "On nodes": (group) => nodes(group.voters),
     "Copying to": (group) => nodes(group.learners),
-    Target: (group) => nodes(group.target),
+    Target: (group) => {
+      const unchanged =
+        group.state === "moving" &&
+        group.target.every((node) => group.voters.includes(node)) &&
+        group.target.length === group.voters.length;
+      return unchanged ? html`<span class="quiet">Waits for its turn</span>` : nodes(group.target);
+    },
   });
   return section(
     "Moves",

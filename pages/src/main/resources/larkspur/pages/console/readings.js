@@ -3,7 +3,7 @@ import { counted, number } from "../format.js";
 
 export const SPAN_S = 300;
 
-/** One request asks every shard and up to 100 nodes. This keeps a console under 50 such messages a second, at any size. */
+/** One request asks every shard and up to 100 nodes. This keeps it to about 50 such messages a second, at any size. */
 export function pollIntervalMs(nodes, shards) {
   return Math.max(2000, 20 * (nodes + shards));
 }
