@@ -98,6 +98,11 @@ class ArchitectureTest {
     }
 
     @Test
+    void theDemoShopUsesOnlyWhatAStorefrontCould() {
+        forbid("shop", importAnythingBut("shop", "client", "pages", "platform", "transport"));
+    }
+
+    @Test
     void everyKindOfReachIsNoticed() {
         var offender = new ClassFileImporter().importClasses(Offender.class);
 
