@@ -76,11 +76,14 @@ public final class Directory {
 
     /** Calls back once, within some seconds. */
     public void submit(Command.Builder command, Consumer<Outcome> callback) {
-        // The word that a disk is gone takes effect before the leader has judged it, so it is judged here too.
-        Optional<String> refusal =
-                command.hasDeclareGone() ? refusalOfGone(command.getDeclareGone()) : Optional.empty();
-        refusal.ifPresentOrElse(
-                reason -> callback.accept(new Refused(reason)), () -> petitions.submit(command, callback));
+        petitions.submit(command, outcome -> {
+            // The directory may be silent because it can't do without that very node. Only then is this node's map
+            // asked.
+            Optional<String> refusal = outcome instanceof NoAnswer && command.hasDeclareGone()
+                    ? refusalOfGone(command.getDeclareGone())
+                    : Optional.empty();
+            callback.accept(refusal.<Outcome>map(Refused::new).orElse(outcome));
+        });
     }
 
     private Optional<String> refusalOfGone(int node) {
@@ -205,9 +208,9 @@ public final class Directory {
                 petitions.take(message.getVerdict());
             }
             case GONE -> {
-                // The sender's map may be too old to show that a group can't do without the node.
+                // It takes effect before the leader has judged it, so it is judged here too.
                 if (refusalOfGone(message.getGone()).isEmpty()) {
-                    stores.declareGone(message.getGone());
+                    stores.presumeGone(message.getGone());
                 }
             }
             case KIND_NOT_SET -> {}

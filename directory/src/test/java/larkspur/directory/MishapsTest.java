@@ -58,6 +58,18 @@ class MishapsTest {
     }
 
     @Test
+    void aNodeThatComesBackBeforeItIsDeclaredGoneIsHeardAgain() {
+        Town town = new Town(1, 3);
+        town.destroy(0);
+        town.cluster.kill(1);
+        assertThat(town.submit(2, Command.newBuilder().setDeclareGone(0))).isEqualTo(new Directory.NoAnswer());
+
+        town.cluster.start(0);
+        town.cluster.start(1);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    @Test
     void damageToAnyByteOfTheMapLeavesTheFoundingOne() {
         News map = News.newBuilder().setVersion(7).build();
         for (int offset = 0; offset < Integer.BYTES + 1 + map.getSerializedSize(); offset++) {

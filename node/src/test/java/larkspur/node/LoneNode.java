@@ -100,6 +100,11 @@ final class LoneNode {
             }
 
             @Override
+            public void presumeGone(int node) {
+                stores.presumeGone(node);
+            }
+
+            @Override
             public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
                 stores.place(id, assignment, store -> {
                     if (id.equals(Directory.GROUP)) {

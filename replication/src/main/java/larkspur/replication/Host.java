@@ -17,7 +17,7 @@ final class Host {
     /** Reads and writes snapshots' files. */
     final Worker snapshotWorker;
 
-    /** The nodes whose disks an operator has declared gone. */
+    /** The nodes whose disks an operator has declared gone, also those of which the directory has yet to agree. */
     final Set<Integer> gone = new HashSet<>();
 
     private int replicas;

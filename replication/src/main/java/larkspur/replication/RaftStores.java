@@ -42,6 +42,7 @@ public final class RaftStores implements Stores {
     /** What to do for each once its folder is gone. */
     private final Map<StoreId, Runnable> deleting = new HashMap<>();
 
+    private final Set<Integer> goneForGood = new HashSet<>();
     private final List<HandOver> handOvers = new ArrayList<>();
 
     /** Recovers the log, which blocks. */
@@ -104,6 +105,12 @@ public final class RaftStores implements Stores {
 
     @Override
     public void declareGone(int node) {
+        goneForGood.add(node);
+        presumeGone(node);
+    }
+
+    @Override
+    public void presumeGone(int node) {
         host.gone.add(node);
     }
 
@@ -132,9 +139,10 @@ public final class RaftStores implements Stores {
                     .formatted(from, message.getVersion(), GroupCommit.WIRE_VERSION));
         }
         Replica replica = byName.get(message.getStore());
-        if (from == host.machine.node() || host.gone.contains(from)) {
+        if (from == host.machine.node() || goneForGood.contains(from)) {
             return;
         }
+        host.gone.remove(from);
         if (replica == null) {
             Membership members = recorded.get(message.getStore());
             if (members != null && message.hasAsk()) {

@@ -19,6 +19,9 @@ public interface Stores {
     /** Takes an operator's word that a node's disk is gone for good. No replica waits for that node, or hears it, again. */
     void declareGone(int node);
 
+    /** The same word, while it may yet be refused. No replica waits for that node, until it is heard from. */
+    void presumeGone(int node);
+
     /** Who this node's replica believes leads, or null if it knows of none or this node has no such replica. */
     @Nullable
     Leadership leadership(StoreId id);

@@ -89,6 +89,11 @@ final class Leaders {
             }
 
             @Override
+            public void presumeGone(int node) {
+                stores.presumeGone(node);
+            }
+
+            @Override
             public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
                 notice(process.node(), id, assignment);
                 stores.place(id, assignment, store -> {
