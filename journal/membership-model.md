@@ -39,9 +39,15 @@ and each term's first. A gate's answers come together.
 | 2 lost disks, one after the other | 2.4 million | Holds |
 | Anything may happen once between two answers | 2.3 million | Holds |
 | A map arrives at any time | 5.4 million | Holds |
+| Two founders, 3 terms, 2 lost disks | 46 million | Holds |
+| 4 nodes | 93 million | Stopped unfinished, with no violation |
 | Two founders, 5 changes, 2 deletions | 9.5 million | Stopped unfinished, with no violation |
 
 The first two are what `check.sh` runs. The others stored a hash of each state, and could have missed a few.
+
+One part is kept without Spin's word for it: an answer's committed membership includes that of the answerer's map.
+`-DNO_MAP_IN_ANSWER` passed on 3 nodes, and a search on 4 was stopped at 63 million states. In the
+[simulation](simulating-moves.md), answers without any membership lose orders.
 
 One wrong guess: a run with 3 terms found a group that could not elect, because the model let a disk go back to a log that held
 its node's own removal. No leader sends that, and this is the reason why none may.

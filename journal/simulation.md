@@ -57,6 +57,8 @@ No seed found the sixth. It came from reading the code around the fourth, and 10
 Bug 1's fix has a price. A node with no replica of a shard must learn the term before its first write there, which takes up to
 one 20 ms sweep, or two after a change of leader.
 
+Moves, repairs and 1,000 nodes came later, and have [their own page](simulating-moves.md).
+
 ## Wrong guesses in the harness
 
 - A request without an answer yet was missing from the history, so its order looked as if nobody had placed it.

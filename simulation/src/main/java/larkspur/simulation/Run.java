@@ -50,6 +50,9 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
         Operators operators = new Operators(world.simulation.loop(), world.dice(), world.story, world.clients);
         Storm storm = new Storm(world);
         world.providers.drawSettings(world.plan.retryBudget());
+        Duration tickPeriod = Duration.ofMillis(world.dice().oneOf(0, 1, 4, 12));
+        world.story.tell("ticks are " + tickPeriod.toMillis() + " ms apart");
+        world.simulation.setTickPeriod(tickPeriod);
         world.shoppers.start();
         operators.start();
         storm.start();

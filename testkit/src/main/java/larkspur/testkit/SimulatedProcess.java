@@ -1,6 +1,7 @@
 package larkspur.testkit;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
@@ -13,10 +14,10 @@ public final class SimulatedProcess {
     private final Ticker ticker;
     private final Network network;
 
-    SimulatedProcess(int node, SimulatedLoop loop, SimulatedNetwork wires) {
+    SimulatedProcess(int node, SimulatedLoop loop, SimulatedNetwork wires, Supplier<Duration> tickPeriod) {
         this.node = node;
         this.loop = loop;
-        this.ticker = new Ticker(loop, () -> Duration.ZERO);
+        this.ticker = new Ticker(loop, tickPeriod);
         this.network = wires.attach(node, loop, ticker);
     }
 

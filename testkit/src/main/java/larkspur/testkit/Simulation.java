@@ -21,6 +21,7 @@ public final class Simulation {
     private final SplittableRandom random;
     private final SimulatedNetwork network;
     private final SimulatedLoop loop;
+    private Duration tickPeriod = Duration.ZERO;
     private long nowNanos;
     private long sequence;
 
@@ -45,10 +46,16 @@ public final class Simulation {
         return loop;
     }
 
+    /** Makes every node's ticks this far apart, as load does on a real one. At first they are not apart at all. */
+    public void setTickPeriod(Duration period) {
+        tickPeriod = period;
+    }
+
     /** Starts a process on a node, whose last process must be dead. */
     public SimulatedProcess start(int node) {
         // Each process counts from its own origin, as System.nanoTime does.
-        return new SimulatedProcess(node, new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)), network);
+        return new SimulatedProcess(
+                node, new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)), network, () -> tickPeriod);
     }
 
     public void runFor(Duration time) {

@@ -1,0 +1,66 @@
+# Simulate moves, repairs and 1,000 nodes
+
+## The problem
+
+[The model](membership-model.md) has no directory, no lost messages and no operator. The directory's own tests play one
+mishap at a time. So [the simulation](simulation.md) was given nodes that come and go, under all its other faults.
+
+## Choices
+
+- **An operator who believes what a node says.** It asks a node at random, repeats a command until it shows, switches a node
+  off as soon as it reads `drained`, and does what a refusal advises. Three of the six bugs below needed that.
+- **Judge what nodes hold.** The end is checked against each node's replicas and folders, and the zones that it was really
+  started with, since a map can be tidy and wrong.
+- **Repair must not need the operator.** In half of the runs a destroyed node is declared gone only if something waits for it.
+- **The hard case is a fault of its own.** With answers that name no membership planted, none of 150 seeds of joins, drains and
+  lost disks failed. With the hard case in place of the lost disks 38 of 150 did, 24 of them with a lost order. For a missing
+  gate it went from 12 of 150 to 46.
+
+## Runs
+
+A seed means something else after most changes, so the rows don't add up.
+
+| Seeds | Failed | Why |
+|---|---|---|
+| 200 | 6 | Bugs 1 and 2 |
+| 900 | 6 | The harness, in two ways |
+| 3,000 | 3 | Bugs 3 and 4; the check of P8 |
+| 6,000, with the hard case and old maps | 4 | Bug 5 in three; P10's allowance in one |
+| 4,000, with ticks up to 12 ms apart | 1 | Bug 6 |
+
+No seed lost an order or repeated a call's effect.
+
+## Bugs
+
+| | What happened | Fix |
+|---|---|---|
+| 1 | A leader asks a new node for a ticket once, when it first hears from it. That question was lost, and the node was never added | Replicas keep asking every node of the target |
+| 2 | A node that held nothing could always be drained, even if an earlier drain had nowhere else to go | Three other active nodes must remain |
+| 3 | A bit flipped in the map's format byte, outside its checksum, and the node refused to start | The checksum covers it |
+| 4 | A group had shrunk to two voters and lost one. Older maps showed three, so the operator was never told that only an empty disk would help | Voters that the target leaves out count as removed already |
+| 5 | The word that a node is gone goes ahead of the command, to open the directory's gates. The command was then refused, the node came back, and those replicas ignored it until they restarted | Until the map says so, hearing from the node withdraws the word |
+| 6 | A node with an old map refused a `gone` that had been carried out, and advised starting the node again | Only the leader judges, unless it is silent |
+
+The first five have scripted tests in `MishapsTest`.
+
+The P8 check timed a refusal by its answer alone, and the seed had a node paused until that second. It now takes the whole time
+from question to answer. The P10 failure is the known one: a group waited for a destroyed node for longer than the check allows.
+
+## Wrong guesses in the harness
+
+- Its short hold was no longer enough for a replay under the longest retry budget, since that margin had grown.
+- A drain was granted on the strength of a node that was destroyed and not yet missed. The directory rightly kept the copies where
+  they were. The operator now adds a node.
+- A planted bug in which the map sets the members failed about half of 150 seeds, but nearly always by hanging. It is too slow to keep.
+
+## 1,000 nodes
+
+[The figures](../docs/simulation.md#1000-nodes) are from the second of two runs, which agreed but for processor time. The script
+passed at 48 and at 1,000 nodes the first time. What would break next:
+
+- **News comes from one node.** Every node is sent every changed row by the directory's leader: 300 MB for the 250 joins. That
+  grows with nodes times changes.
+- **Planning runs on the loop**, for up to 260 ms, and holds up the shards of that one node.
+- **Peers creep up**, from 2 to a mean of 5.6 at rest after these moves, and nothing puts trios back together.
+- **A gate needs evidence of its own.** At one order a second to each node, calls to a provider that was down still
+  outnumbered the orders after 20 s. On its return each node made about six calls in the first second.
