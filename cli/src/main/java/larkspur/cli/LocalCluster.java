@@ -245,15 +245,18 @@ final class LocalCluster {
             options.addAll(List.of(
                     "--id=" + id,
                     "--nodes=" + list(IntStream.range(0, plan.founders()).mapToObj(plan::url)),
-                    "--peers=" + list(IntStream.range(0, plan.founders()).mapToObj(plan::peer)),
                     "--shards=" + plan.shards(),
                     "--payment-url=" + plan.paymentUrl(),
                     "--warehouse-url=" + plan.warehouseUrl()));
         } else {
-            options.addAll(List.of(
-                    "--join=" + list(plan.without(id).nodeUrls().stream()),
-                    "--url=" + plan.url(id),
-                    "--peer=" + plan.peer(id)));
+            options.addAll(List.of("--join=" + list(plan.without(id).nodeUrls().stream()), "--url=" + plan.url(id)));
+        }
+        if (!plan.peerHost().equals(ClusterPlan.HOST)) {
+            options.add(
+                    id < plan.founders()
+                            ? "--peers="
+                                    + list(IntStream.range(0, plan.founders()).mapToObj(plan::peer))
+                            : "--peer=" + plan.peer(id));
         }
         plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
         return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);
