@@ -11,9 +11,11 @@ import java.nio.ByteBuffer;
 
 /** Raw HTTP/2 frames, for playing a peer that a library would not. */
 final class Frames {
+    static final int DATA = 0;
     static final int HEADERS = 1;
     static final int RST_STREAM = 3;
     static final int SETTINGS = 4;
+    static final int PING = 6;
     static final int GOAWAY = 7;
     static final int WINDOW_UPDATE = 8;
     static final int HEAD_ONLY = 4;
@@ -27,6 +29,9 @@ final class Frames {
 
     private final DataInputStream in;
     private final DataOutputStream out;
+
+    /** In all the frames read so far. */
+    int dataBytes;
 
     Frames(Socket socket) throws IOException {
         in = new DataInputStream(socket.getInputStream());
@@ -75,6 +80,7 @@ final class Frames {
             in.skipNBytes(1);
             int stream = in.readInt();
             in.skipNBytes(lengthAndType >>> 8);
+            dataBytes += (lengthAndType & 0xff) == DATA ? lengthAndType >>> 8 : 0;
             if ((lengthAndType & 0xff) == type) {
                 return stream;
             }

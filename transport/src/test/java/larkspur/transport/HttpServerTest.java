@@ -143,6 +143,42 @@ class HttpServerTest {
     }
 
     @Test
+    void smallAnswersKeepWithinTheConnectionsWindow() throws IOException {
+        HttpServer server = rig.serve(exchange -> exchange.respond(HttpResponse.of(200, "text/plain", new byte[1000])));
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            Frames frames = new Frames(socket);
+            frames.writePreface();
+            for (int i = 0; i < 100; i++) {
+                frames.write(Frames.HEADERS, Frames.WHOLE_REQUEST, 2 * i + 1, Frames.GET_ROOT);
+            }
+            // The second answer comes after whatever shared a flush with the first.
+            for (int i = 0; i < 2; i++) {
+                frames.write(Frames.PING, 0, 0, Frames.ints(0, i));
+                frames.await(Frames.PING);
+            }
+            assertThat(frames.dataBytes).isEqualTo(65_535);
+
+            frames.write(Frames.WINDOW_UPDATE, 0, 0, Frames.ints(100_000));
+            while (frames.dataBytes < 100_000) {
+                frames.await(Frames.DATA);
+            }
+            assertThat(frames.dataBytes).isEqualTo(100_000);
+        }
+    }
+
+    @Test
+    void sendsAHeadThatNeedsSeveralFrames() throws Exception {
+        String value = "~".repeat(20_000);
+        HttpServer server = rig.serve(exchange ->
+                exchange.respond(HttpResponse.of(200, "text/plain", new byte[1]).with("long", value)));
+        try (var client = jdkClient(Version.HTTP_2)) {
+            var answer = client.send(to(Rig.url(server)).build(), BodyHandlers.ofString());
+            assertThat(answer.version()).isEqualTo(Version.HTTP_2);
+            assertThat(answer.headers().firstValue("long")).hasValue(value);
+        }
+    }
+
+    @Test
     void cutsOffAStreamThatNeverEndsAndACallerWhoNeverReads() throws IOException {
         CompletableFuture<Void> abandoned = new CompletableFuture<>();
         HttpHandler endless = exchange -> {
