@@ -54,3 +54,27 @@ The client first started calls for as long as its channel was writable. That doe
 controller. In a test with a server that stops reading, the connection was not dropped as intended: every call had been started,
 and so was in doubt, with no body complete. The client now starts none while 256 KiB wait there, and those that stay in its
 queue are reported as certainly not sent.
+
+## The second round
+
+In a sale, HTTP/2, JSON and the API took 21% of a node. What changed:
+
+- A head or body that fits one frame is written straight into the connection's buffer. Netty's writer took three pooled buffers
+  and four promises for the same bytes, and its flow controller a queue for each body. HPACK, stream states and windows are still Netty's.
+- Calls wait and time out in linked queues instead of hash sets.
+- An order's field names are encoded once, times go through the ITU library, and verdicts are read as a stream instead of bound.
+
+`RequestCost` with 500 in flight, each JVM on one core, old and new side by side on a busy machine. The range of six rounds, in
+µs. The new code ran with less inlining, as [nodes do](jvm-on-one-core.md), though at depth 9.
+
+| | Before | After |
+|---|---|---|
+| Transport alone, server | 3.4 to 5.6 | 2.7 to 4.4 |
+| Transport alone, client | 3.5 to 5.7 | 2.5 to 4.2 |
+| Placing an order | 7.7 to 15.1 | 5.7 to 12.4 |
+| Reading one | 4.9 to 6.8 | 3.3 to 4.3 |
+
+That is a quarter to a third off, and the aim was half. **In a sale's profile no gain could be told from the noise**: these parts
+still took about a quarter of a node, or some 17 µs for each request or call. The likely cause is that a tick's dozen orders
+allocate over a megabyte, so little stays in the core's cache; the guests have no counters to confirm it. Of the 110 KB that an
+order allocates, HTTP and JSON account for a quarter and the peers' frames for 9%.
