@@ -9,7 +9,7 @@ a class are in the simulation's `KnownFailuresTest`, and end like every simulate
 | A recreated replication slot loses waiting events ([Debezium](https://github.com/debezium/debezium/pull/3970)) | `eventsForAStageThatIsDownOutlastTheDiskOfTheirSendersLeader` |
 | Cleaning up dedup records deadlocks or takes ages ([NServiceBus](https://github.com/Particular/NServiceBus.Persistence.Sql/issues/778), [Wolverine](https://github.com/JasperFx/wolverine/issues/3116)) | `GrowthTest`, and `anOrderThatWasStuckForSeveralKeyWindowsKeepsItsKeyAndIsChargedOnce` |
 | The dedup mark advances before the write ([Pulsar](https://github.com/apache/pulsar/issues/5218)) | They are one entry. `SagaTest.anOutboxKeepsWhatItsSubscriberHasNotCommittedAndRepeatsOnlyAWindow` cuts the receiver's power in mid-stream |
-| A source's sequence numbers restart ([IOx](https://github.com/influxdata/influxdb_iox/issues/2170)) | One restored disk: `LostDiskTest`, `chaos --faults roll-back`. **All copies of one service: not handled**; see below |
+| A source's sequence numbers restart ([IOx](https://github.com/influxdata/influxdb_iox/issues/2170)) | One restored disk: `LostDiskTest`, `chaos --faults roll-back`. All copies of one service: see below |
 | A duplicate meets deleted state, and crashes each restart ([Zeebe](https://github.com/camunda/camunda/issues/53919)) | The inbox's mark is never purged, so a duplicate reaches no handler. `SagaTest` and `SeedsTest` repeat packets across restarts. A handler that throws parks one order |
 | Poison uses up its neighbours' deliveries ([RabbitMQ](https://github.com/rabbitmq/rabbitmq-website/pull/2207)) | `DeadLettersTest.poisonParksAloneAndIsReplayedAfterARollingFix` |
 | A bulk retry starves heartbeats, and one bad message stalls it ([ServiceControl](https://github.com/Particular/ServiceControl/issues/490), [again](https://github.com/Particular/ServiceControl/issues/566)) | `aBulkReplayWithOneBadEntryUnseatsNoLeaderAndKeepsTheProviderStanding`. Simulated work takes no time, so starving for CPU is left to bench/dead-letters |
@@ -25,4 +25,4 @@ a class are in the simulation's `KnownFailuresTest`, and end like every simulate
 
 With payment on nodes of its own, all three of its disks were put back by 2 s. Its inbox then wanted batches that intake had
 already trimmed, and turned down the gap for good. No order was charged twice, but all 400 later ones stayed `pending` with no
-reason. That is three lost disks, beyond what is promised. Services that share a group, as they do by default, can't be restored apart.
+reason. That is three lost disks, beyond what is promised, but it should not be silent: the relay now logs an error and stops that stream. Services that share a group, as they do by default, can't be restored apart.

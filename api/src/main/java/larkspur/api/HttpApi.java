@@ -61,6 +61,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/customers/{customer}/orders", KEY_OR_TOKEN, orders::list, "limit", "cursor"),
                 post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
                 post("/v1/customers/{customer}/orders/{id}/cancel", OPERATOR, orders::cancel),
+                post("/v1/customers/{customer}/orders/{id}/dismiss", OPERATOR, orders::dismiss),
                 get("/v1/dead-letters", OPERATOR, letters::list, "service", "reason", "limit", "cursor"),
                 get("/v1/dead-letters/causes", OPERATOR, letters::causes, "service", "reason"),
                 get("/v1/dead-letters/{id}", OPERATOR, letters::read),
@@ -77,7 +78,8 @@ public final class HttpApi implements HttpHandler {
                 get("/openapi.json", ANYONE, call -> () -> call.respond(openApi))));
         for (JobEndpoints jobs : List.of(
                 new JobEndpoints(shards, random, Verb.REPLAY, "/v1/replays"),
-                new JobEndpoints(shards, random, Verb.CANCEL, "/v1/cancellations"))) {
+                new JobEndpoints(shards, random, Verb.CANCEL, "/v1/cancellations"),
+                new JobEndpoints(shards, random, Verb.DISMISS, "/v1/dismissals"))) {
             routes.add(post(jobs.path, OPERATOR, jobs::start, "dry_run"));
             routes.add(get(jobs.path, OPERATOR, jobs::list));
             routes.add(get(jobs.path + "/{id}", OPERATOR, jobs::read));

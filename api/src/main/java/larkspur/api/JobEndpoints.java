@@ -12,7 +12,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 
-/** Bulk replays, or bulk cancellations. No node owns a job: each shard stores its part, and any node joins them. */
+/** Bulk replays, cancellations or dismissals. No node owns a job: each shard stores its part, and any node joins them. */
 final class JobEndpoints {
     private static final HexFormat HEX = HexFormat.of();
 

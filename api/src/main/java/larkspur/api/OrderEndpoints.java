@@ -76,6 +76,15 @@ final class OrderEndpoints {
                 OrderEndpoints::accepted);
     }
 
+    Runnable dismiss(Call call) {
+        return ask(
+                call,
+                call.customer(),
+                Request.newBuilder().setDismiss(name(call)),
+                Duration.ZERO,
+                OrderEndpoints::accepted);
+    }
+
     private Runnable ask(
             Call call, String customer, Request.Builder request, Duration wait, Function<Reply, HttpResponse> answer) {
         return () ->

@@ -14,9 +14,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
         name = "dead-letters",
-        description = "Inspect, replay and cancel parked orders.",
+        description = "Inspect, replay, cancel and dismiss parked orders.",
         synopsisSubcommandLabel = "COMMAND",
-        subcommands = {Resolution.Replay.class, Resolution.Cancel.class})
+        subcommands = {Resolution.Replay.class, Resolution.Cancel.class, Resolution.Dismiss.class})
 final class DeadLettersCommand {
     private static final int PAGE = 100;
     private static final int MOST_LISTED = 100_000;
@@ -101,7 +101,7 @@ final class DeadLettersCommand {
         });
     }
 
-    @Command(name = "jobs", description = "List bulk replays and cancellations, newest first.")
+    @Command(name = "jobs", description = "List bulk jobs, newest first.")
     void jobs(@Mixin OperatorOptions operator) throws InterruptedException {
         JsonNode jobs = Job.list(operator.api());
         operator.print(jobs, out -> {

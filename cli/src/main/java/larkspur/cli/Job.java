@@ -8,20 +8,22 @@ import java.util.Set;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** A bulk replay or cancellation, as the API reported it. */
+/** A bulk replay, cancellation or dismissal, as the API reported it. */
 record Job(JsonNode json) {
     static final String REPLAYS = "/v1/replays";
     static final String CANCELLATIONS = "/v1/cancellations";
+    static final String DISMISSALS = "/v1/dismissals";
 
     static String path(String id) {
-        return (id.startsWith("cancel") ? CANCELLATIONS : REPLAYS) + "/" + Api.escape(id);
+        return (id.startsWith("cancel") ? CANCELLATIONS : id.startsWith("dismiss") ? DISMISSALS : REPLAYS) + "/"
+                + Api.escape(id);
     }
 
-    /** Both kinds in one list, in the form that the API has for each. */
+    /** All kinds in one list, in the form that the API has for each. */
     static JsonNode list(Api api) throws InterruptedException {
         List<JsonNode> jobs = new ArrayList<>();
         Set<JsonNode> unanswered = new LinkedHashSet<>();
-        for (String kind : List.of(REPLAYS, CANCELLATIONS)) {
+        for (String kind : List.of(REPLAYS, CANCELLATIONS, DISMISSALS)) {
             JsonNode answer = api.get(kind);
             answer.path("jobs").forEach(jobs::add);
             answer.path("unanswered_shards").forEach(unanswered::add);

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** Replays or cancels one order, or previews, confirms and follows a job that does so for many. */
+/** Replays, cancels or dismisses one order, or previews, confirms and follows a job that does so for many. */
 abstract sealed class Resolution implements Callable<Integer> {
     private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(1);
 
@@ -33,6 +33,17 @@ abstract sealed class Resolution implements Callable<Integer> {
                     "cancel",
                     Job.CANCELLATIONS,
                     "only a stuck order can be cancelled. Mend the cause that the list gives, and then replay them",
+                    false);
+        }
+    }
+
+    @Command(name = "dismiss", description = "Drop refused captures and undos that you have settled with the provider.")
+    static final class Dismiss extends Resolution {
+        Dismiss() {
+            super(
+                    "dismiss",
+                    Job.DISMISSALS,
+                    "only a final order's refused capture, void or release can be dismissed",
                     false);
         }
     }

@@ -81,4 +81,26 @@ class DeadLettersIT {
                     .contains("no dead letters");
         }
     }
+
+    @Test
+    void capturesOfExpiredHoldsAreDismissed(@TempDir Path dir) throws Exception {
+        try (var cluster = TestCluster.up(dir)) {
+            cluster.payment().setSettings("{\"hold_lifetime_s\": 1}");
+            cluster.warehouse().setFaults("[{\"fault\": \"slow\", \"delay_ms\": 1000}]");
+            Storefront shop = cluster.storefront(0);
+            List<JsonNode> orders = List.of(shop.place("alice", Basket.PLAIN), shop.place("bob", Basket.PLAIN));
+            orders.forEach(order -> shop.awaitField(order, "charge", "failed"));
+
+            String id = orders.getFirst().path("id").asString();
+            cluster.run("dead-letters", "dismiss", "--customer=alice", "--order=" + id)
+                    .succeeded();
+            assertThat(cluster.run("dead-letters", "dismiss", "--reason=provider_refused", "--yes")
+                            .succeeded()
+                            .out())
+                    .contains("finished: 1 of 1 done");
+
+            assertThat(cluster.run("dead-letters", "list").succeeded().out()).contains("no dead letters");
+            assertThat(cluster.run("dead-letters", "jobs").succeeded().out()).contains("dismiss_");
+        }
+    }
 }
