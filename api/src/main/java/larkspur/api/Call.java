@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -81,6 +82,10 @@ final class Call {
 
     void fail(Problem problem) {
         respond(problem.toResponse(random));
+    }
+
+    void shed(Duration overloadedFor) {
+        respond(Problem.overloaded(overloadedFor, random));
     }
 
     void respond(HttpResponse response) {

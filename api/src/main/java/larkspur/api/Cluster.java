@@ -25,6 +25,9 @@ public interface Cluster {
      */
     void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback);
 
+    /** For how long this node has been turning new orders away, or nothing if it has room for one now. */
+    Optional<Duration> overloadedFor();
+
     /** Asks a node about itself; empty if it doesn't answer within a second. */
     void report(int node, Consumer<Optional<NodeReport>> callback);
 

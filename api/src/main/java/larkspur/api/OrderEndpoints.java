@@ -1,6 +1,7 @@
 package larkspur.api;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Function;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
@@ -22,6 +23,11 @@ final class OrderEndpoints {
     }
 
     Runnable place(Call call) {
+        // Reading the order would double the cost of turning it away.
+        Optional<Duration> spell = shards.overloadedFor();
+        if (spell.isPresent()) {
+            return () -> call.shed(spell.get());
+        }
         String customer = call.customer();
         String key = IdempotencyKey.read(call.headers());
         if (key == null) {

@@ -1,8 +1,11 @@
 package larkspur.api;
 
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import larkspur.intake.v1.Refusal;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
@@ -28,6 +31,13 @@ final class Problem extends RuntimeException {
             Map.entry(431, "Request Header Fields Too Large"),
             Map.entry(500, "Internal Server Error"),
             Map.entry(503, "Service Unavailable"));
+
+    private static final int LONGEST_SPELL_SECONDS = 5;
+    /** By Retry-After, less one. A node may send more of these than of anything else. */
+    private static final List<HttpResponse> OVERLOADED = IntStream.rangeClosed(1, 3 * LONGEST_SPELL_SECONDS)
+            .mapToObj(seconds ->
+                    of(Cluster.Undecided.OVERLOADED).toResponse().with("retry-after", Integer.toString(seconds)))
+            .toList();
 
     private final int status;
     private final String code;
@@ -67,6 +77,12 @@ final class Problem extends RuntimeException {
             case OVERLOADED -> new Problem(503, "overloaded", "The cluster is overloaded." + advice).retryAfter(1, 3);
             case UNAVAILABLE -> unavailable("A shard did not answer." + advice);
         };
+    }
+
+    /** Clients that come back soon multiply the load, so the longer it has lasted, the longer they are told to wait. */
+    static HttpResponse overloaded(Duration spell, RandomGenerator random) {
+        int least = Math.clamp(spell.toSeconds(), 1, LONGEST_SPELL_SECONDS);
+        return OVERLOADED.get(random.nextInt(least - 1, 3 * least));
     }
 
     static Problem of(Refusal refusal) {
@@ -128,7 +144,14 @@ final class Problem extends RuntimeException {
 
     /** Callers who were refused together are told different times, so that they don't come back together. */
     HttpResponse toResponse(RandomGenerator random) {
-        HttpResponse response = new HttpResponse(
+        HttpResponse response = toResponse();
+        return maxRetrySeconds == 0
+                ? response
+                : response.with("retry-after", Integer.toString(random.nextInt(minRetrySeconds, maxRetrySeconds + 1)));
+    }
+
+    private HttpResponse toResponse() {
+        return new HttpResponse(
                 status,
                 headers,
                 Json.object(json -> json.writeStringProperty("type", "about:blank")
@@ -137,8 +160,5 @@ final class Problem extends RuntimeException {
                         .writeStringProperty("code", code)
                         .writeStringProperty("detail", getMessage())
                         .writeStringProperty("field", field)));
-        return maxRetrySeconds == 0
-                ? response
-                : response.with("retry-after", Integer.toString(random.nextInt(minRetrySeconds, maxRetrySeconds + 1)));
     }
 }

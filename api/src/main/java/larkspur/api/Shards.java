@@ -3,6 +3,7 @@ package larkspur.api;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -23,6 +24,10 @@ final class Shards {
 
     int count() {
         return cluster.shards();
+    }
+
+    Optional<Duration> overloadedFor() {
+        return cluster.overloadedFor();
     }
 
     int of(String customer) {

@@ -46,6 +46,8 @@ final class FakeCluster implements Cluster {
     private Consumer<NodeReport.Builder> addition = _ -> {};
     private int inFlight;
 
+    Optional<Duration> overloadedFor = Optional.empty();
+
     FakeCluster(Loop loop) {
         this.loop = loop;
     }
@@ -121,6 +123,11 @@ final class FakeCluster implements Cluster {
     @Override
     public void addToReports(Consumer<NodeReport.Builder> part) {
         addition = part;
+    }
+
+    @Override
+    public Optional<Duration> overloadedFor() {
+        return overloadedFor;
     }
 
     @Override

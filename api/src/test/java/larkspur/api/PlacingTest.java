@@ -12,8 +12,10 @@ import static larkspur.api.Rig.assertProblem;
 import static larkspur.api.Rig.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import larkspur.intake.v1.Refusal;
@@ -30,6 +32,20 @@ class PlacingTest {
     private static final String LINE = "{\"sku\": \"TEAPOT-1\", \"quantity\": 2, \"unit_price\": 1999}";
 
     private final Rig rig = new Rig();
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 3", "2, 2, 6", "600, 5, 15"})
+    void anOverloadedNodeAsksForLongerPausesAsItGoesOn(int seconds, int least, int most) {
+        rig.cluster.overloadedFor = Optional.of(Duration.ofSeconds(seconds));
+        Set<Integer> pauses = new HashSet<>();
+        for (int i = 0; i < 200; i++) {
+            HttpResponse response = rig.post(Rig.ORDERS, Rig.PLACING, Rig.ORDER);
+            Rig.assertProblem(response, 503, "overloaded");
+            pauses.add(Integer.valueOf(response.headers().get("retry-after")));
+        }
+        assertThat(pauses).contains(least, most).allMatch(pause -> pause >= least && pause <= most);
+        assertThat(rig.cluster.asked).isEmpty();
+    }
 
     @Test
     void answersWithTheOrderLessItsToken() {

@@ -57,6 +57,11 @@ record ClusterView(
     }
 
     @Override
+    public Optional<Duration> overloadedFor() {
+        return intake.overloadedFor();
+    }
+
+    @Override
     public void report(int node, Consumer<Optional<NodeReport>> callback) {
         reports.ask(node, callback);
     }
