@@ -17,6 +17,7 @@ final class CatchUp {
     /** Beyond this, a call that joins pays for less than one. */
     private static final double ALARMING_LATENESS_NANOS = 15e6;
 
+    private static final long STRAIN_LASTS_NANOS = 1_000_000_000;
     private static final double LEAST_PAY = 0.2;
     private static final double PAY_CHANGE_PER_SECOND = 0.05;
 
@@ -36,11 +37,13 @@ final class CatchUp {
     private double pay = 1;
     private double credit = MOST_CREDIT;
     private long polledAt;
+    private long strainedUntil;
     /** What a new leader finds may be an outage's. */
     private boolean afterOutage = true;
 
     CatchUp(long nowNanos) {
         this.polledAt = nowNanos;
+        this.strainedUntil = nowNanos;
     }
 
     void queued() {
@@ -55,9 +58,14 @@ final class CatchUp {
         credit--;
     }
 
-    /** All that could start has. Credit is cut only now, since a long tick brings more calls than may be saved up. */
+    /**
+     * All that could start has. Credit is cut only now, since a long tick brings more calls than may be saved up. An overloaded
+     * node keeps it all, or each time that its own lateness closed the gate would leave a queue that it never worked off.
+     */
     void rest() {
-        credit = Math.min(MOST_CREDIT, credit);
+        if (afterOutage || polledAt - strainedUntil >= 0) {
+            credit = Math.min(MOST_CREDIT, credit);
+        }
     }
 
     /** Calls are waiting for a provider that is down. */
@@ -71,10 +79,14 @@ final class CatchUp {
     /** No call is due. */
     void caughtUp() {
         afterOutage = false;
+        strainedUntil = polledAt;
     }
 
     /** A timer has run, as one does every few milliseconds while calls wait. The extra rate is the node's, and its stores divide it. */
     void polled(long setAt, long dueAt, long now, int stores) {
+        if (now - dueAt > (long) ALARMING_LATENESS_NANOS) {
+            strainedUntil = now + STRAIN_LASTS_NANOS;
+        }
         adjust(0, false, setAt, stores);
         adjust((double) (now - dueAt), credit < MOST_CREDIT / 2, now, stores);
     }

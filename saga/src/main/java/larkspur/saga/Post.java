@@ -1,8 +1,10 @@
 package larkspur.saga;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import larkspur.platform.Network.Topic;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
@@ -22,6 +24,7 @@ final class Post {
     private final Placement placement;
     private final Receiver receiver;
     private final Map<StoreId, Leadership> hearsay = new HashMap<>();
+    private final Set<StoreId> unanswered = new HashSet<>();
 
     Post(Surroundings world, Stores stores, Placement placement, Receiver receiver) {
         this.world = world;
@@ -50,9 +53,15 @@ final class Post {
     void doubt(StoreId store) {
         for (int node : placement.nodesOf(placement.groupOf(store))) {
             if (node != world.node()) {
+                unanswered.add(placement.groupOf(store));
                 send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
             }
         }
+    }
+
+    /** Whether no replica has answered since the store was last doubted. */
+    boolean isUnanswered(StoreId store) {
+        return unanswered.contains(placement.groupOf(store));
     }
 
     /** Never delivers within this call. */
@@ -77,13 +86,18 @@ final class Post {
         StoreId store = new StoreId(message.getService(), message.getShard());
         if (message.hasWhoLeads()) {
             Leadership known = stores.leadership(placement.groupOf(store));
-            if (known != null) {
+            if (known == null) {
+                send(from, store, SagaMessage.newBuilder().setNoLeaderKnown(true));
+            } else {
                 Leader.Builder leader =
                         Leader.newBuilder().setNode(known.node()).setTerm(known.term());
                 send(from, store, SagaMessage.newBuilder().setLeader(leader));
             }
-        } else if (message.hasLeader()) {
-            hear(placement.groupOf(store), message.getLeader());
+        } else if (message.hasLeader() || message.hasNoLeaderKnown()) {
+            unanswered.remove(placement.groupOf(store));
+            if (message.hasLeader()) {
+                hear(placement.groupOf(store), message.getLeader());
+            }
         } else {
             receiver.receive(from, store, message);
         }

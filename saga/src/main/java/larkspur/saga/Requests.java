@@ -36,6 +36,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(20);
     private static final Duration SUSPICIOUS_SILENCE = Duration.ofMillis(200);
+    /** A node that hears none of a shard's replicas for this long is cut off, and its clients had better try another. */
+    private static final Duration CUT_OFF = Duration.ofSeconds(1);
+
     private static final int MOST_PENDING = 200_000;
 
     /** Why a request has no reply. It may have had its effect all the same. */
@@ -151,6 +154,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         final List<Pending> turnedAway = new ArrayList<>();
         Leadership leader;
         long heardNanos;
+        long inTouchNanos;
         boolean inUse;
 
         Route(int shard) {
@@ -163,6 +167,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 inUse = true;
                 leader = post.leadership(store);
                 heardNanos = loop.nanoTime();
+                inTouchNanos = heardNanos;
                 if (leader.term() == 0) {
                     post.doubt(store);
                 }
@@ -178,6 +183,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return request != null ? request : waiting.get(id);
         }
 
+        private List<Pending> all() {
+            return Stream.concat(hurried.values().stream(), waiting.values().stream())
+                    .toList();
+        }
+
         void sweep() {
             if (!inUse) {
                 return;
@@ -185,11 +195,13 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             while (!hurried.isEmpty() && hurried.firstEntry().getValue().isOverdue()) {
                 hurried.firstEntry().getValue().fail(Failure.UNAVAILABLE);
             }
+            if (!post.isUnanswered(store)) {
+                inTouchNanos = loop.nanoTime();
+            } else if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos()) {
+                all().forEach(request -> request.fail(Failure.UNAVAILABLE));
+            }
             Leadership now = post.leadership(store);
-            List<Pending> again = now.equals(leader)
-                    ? List.copyOf(turnedAway)
-                    : Stream.concat(hurried.values().stream(), waiting.values().stream())
-                            .toList();
+            List<Pending> again = now.equals(leader) ? List.copyOf(turnedAway) : all();
             if (!turnedAway.isEmpty() || loop.nanoTime() - heardNanos > SUSPICIOUS_SILENCE.toNanos()) {
                 heardNanos = loop.nanoTime();
                 post.doubt(store);
@@ -284,6 +296,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
         void reply(R reply) {
             route.heardNanos = loop.nanoTime();
+            route.inTouchNanos = route.heardNanos;
             if (finish()) {
                 onReply.accept(reply);
             }

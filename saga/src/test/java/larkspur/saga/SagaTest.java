@@ -53,6 +53,7 @@ class SagaTest {
     private final Map<Counters, Requests<StringValue, UInt64Value>> client = new HashMap<>();
     private final List<Long> acknowledged = new ArrayList<>();
     private Placement placement = APART;
+    private Requests<StringValue, UInt64Value> atFirstSource;
     private Simulation simulation;
     private SimulatedCluster cluster;
     private boolean overloaded;
@@ -216,6 +217,18 @@ class SagaTest {
     }
 
     @Test
+    void aLeaderThatIsCutOffGivesItsRequestsUpAsSoonAsAnotherMayLead() {
+        start(1);
+        simulation.network().isolate(0);
+        List<Object> answers = new ArrayList<>();
+        atFirstSource.ask(0, StringValue.of("emitted"), Duration.ZERO, answers::add, answers::add);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(answers).isEmpty();
+        simulation.runFor(Duration.ofMillis(400));
+        assertThat(answers).containsExactly(Requests.Failure.UNAVAILABLE);
+    }
+
+    @Test
     void overloadTurnsAwayOnlyNewWork() {
         start(1);
         overloaded = true;
@@ -271,6 +284,8 @@ class SagaTest {
                 var requests = saga.requestsTo(service, () -> overloaded);
                 if (process.node() == CLIENT) {
                     client.put(service, requests);
+                } else if (process.node() == 0 && service.equals(source)) {
+                    atFirstSource = requests;
                 }
             }
         });
