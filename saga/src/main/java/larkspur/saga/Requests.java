@@ -155,6 +155,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         Leadership leader;
         long heardNanos;
         long inTouchNanos;
+        /** Until then a new request gets no patience of its own. */
+        long cutOffUntilNanos = loop.nanoTime();
+
         boolean inUse;
 
         Route(int shard) {
@@ -167,7 +170,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 inUse = true;
                 leader = post.leadership(store);
                 heardNanos = loop.nanoTime();
-                inTouchNanos = heardNanos;
+                if (heardNanos - cutOffUntilNanos >= 0) {
+                    inTouchNanos = heardNanos;
+                }
                 if (leader.term() == 0) {
                     post.doubt(store);
                 }
@@ -198,6 +203,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             if (!post.isUnanswered(store)) {
                 inTouchNanos = loop.nanoTime();
             } else if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos()) {
+                cutOffUntilNanos = loop.nanoTime() + CUT_OFF.toNanos();
+                post.doubt(store);
                 all().forEach(request -> request.fail(Failure.UNAVAILABLE));
             }
             Leadership now = post.leadership(store);

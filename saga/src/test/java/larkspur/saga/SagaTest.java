@@ -226,6 +226,15 @@ class SagaTest {
         assertThat(answers).isEmpty();
         simulation.runFor(Duration.ofMillis(400));
         assertThat(answers).containsExactly(Requests.Failure.UNAVAILABLE);
+
+        atFirstSource.ask(0, StringValue.of("emitted"), Duration.ZERO, answers::add, answers::add);
+        simulation.runFor(Duration.ofMillis(50));
+        assertThat(answers).hasSize(2);
+        simulation.network().heal();
+        simulation.runFor(Duration.ofSeconds(2));
+        atFirstSource.ask(0, StringValue.of("emitted"), Duration.ZERO, answers::add, answers::add);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(answers.getLast()).isEqualTo(UInt64Value.of(0));
     }
 
     @Test
