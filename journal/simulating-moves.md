@@ -8,7 +8,7 @@ mishap at a time. So [the simulation](simulation.md) was given nodes that come a
 ## Choices
 
 - **An operator who believes what a node says.** It asks a node at random, repeats a command until it shows, switches a node
-  off as soon as it reads `drained`, and does what a refusal advises. Three of the six bugs below needed that.
+  off as soon as it reads `drained`, and does what a refusal advises. Three of the five bugs below needed that.
 - **Judge what nodes hold.** The end is checked against each node's replicas and folders, and the zones that it was really
   started with, since a map can be tidy and wrong.
 - **Repair must not need the operator.** In half of the runs a destroyed node is declared gone only if something waits for it.
@@ -26,7 +26,9 @@ A seed means something else after most changes, so the rows don't add up.
 | 900 | 6 | The harness, in two ways |
 | 3,000 | 3 | Bugs 3 and 4; the check of P8 |
 | 6,000, with the hard case and old maps | 4 | Bug 5 in three; P10's allowance in one |
-| 4,000, with ticks up to 12 ms apart | 1 | Bug 6 |
+| 4,000, with ticks up to 12 ms apart | 1 | The first surprise below |
+| 4,000 with only moves, lost disks, old maps, torn writes and a rough network | 5 | The wrong fix for it in three; the second surprise; the harness |
+| The same 4,000, after those | 0 | |
 
 No seed lost an order or repeated a call's effect.
 
@@ -39,9 +41,13 @@ No seed lost an order or repeated a call's effect.
 | 3 | A bit flipped in the map's format byte, outside its checksum, and the node refused to start | The checksum covers it |
 | 4 | A group had shrunk to two voters and lost one. Older maps showed three, so the operator was never told that only an empty disk would help | Voters that the target leaves out count as removed already |
 | 5 | The word that a node is gone goes ahead of the command, to open the directory's gates. The command was then refused, the node came back, and those replicas ignored it until they restarted | Until the map says so, hearing from the node withdraws the word |
-| 6 | A node with an old map refused a `gone` that had been carried out, and advised starting the node again | Only the leader judges, unless it is silent |
 
-The first five have scripted tests in `MishapsTest`.
+Each has a scripted test in `MishapsTest`.
+
+Two surprises were left, and the runbook tells of both. A node with an old map may refuse a `gone` that has been carried out; a node
+that is then started again stops with the right advice. Letting the leader judge first, and the node's own map only after no answer,
+was worse: three seeds of 4,000 were told that nothing had changed when it had. And if the directory itself is down to two voters and loses
+one, the survivor's map may not show that, so `gone` gets no answer and no advice.
 
 The P8 check timed a refusal by its answer alone, and the seed had a node paused until that second. It now takes the whole time
 from question to answer. The P10 failure is the known one: a group waited for a destroyed node for longer than the check allows.
@@ -51,6 +57,7 @@ from question to answer. The P10 failure is the known one: a group waited for a 
 - Its short hold was no longer enough for a replay under the longest retry budget, since that margin had grown.
 - A drain was granted on the strength of a node that was destroyed and not yet missed. The directory rightly kept the copies where
   they were. The operator now adds a node.
+- It synced a file to flip a bit in it, set off a loss of power that was waiting for a write, and so killed its own loop.
 - A planted bug in which the map sets the members failed about half of 150 seeds, but nearly always by hanging. It is too slow to keep.
 
 ## 1,000 nodes

@@ -76,14 +76,11 @@ public final class Directory {
 
     /** Calls back once, within some seconds. */
     public void submit(Command.Builder command, Consumer<Outcome> callback) {
-        petitions.submit(command, outcome -> {
-            // The directory may be silent because it can't do without that very node. Only then is this node's map
-            // asked.
-            Optional<String> refusal = outcome instanceof NoAnswer && command.hasDeclareGone()
-                    ? refusalOfGone(command.getDeclareGone())
-                    : Optional.empty();
-            callback.accept(refusal.<Outcome>map(Refused::new).orElse(outcome));
-        });
+        // The directory may be silent because it can't do without that very node, so this node's map is asked first.
+        Optional<String> refusal =
+                command.hasDeclareGone() ? refusalOfGone(command.getDeclareGone()) : Optional.empty();
+        refusal.ifPresentOrElse(
+                reason -> callback.accept(new Refused(reason)), () -> petitions.submit(command, callback));
     }
 
     private Optional<String> refusalOfGone(int node) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import larkspur.api.Topology;
+import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Seat;
@@ -142,6 +143,9 @@ final class Caretaker {
 
     private void tend(int node, Topology.State state, int through) {
         boolean draining = state == Topology.State.DRAINING || state == Topology.State.DRAINED;
+        if (state == Topology.State.GONE) {
+            wish(node, Wish.GONE);
+        }
         switch (wishFor(node)) {
             case ACTIVE -> {
                 if (draining) {
@@ -162,7 +166,7 @@ final class Caretaker {
                 }
             }
             case FORGOTTEN -> {
-                if (isMissed(node)) {
+                if (isWaitedFor(node) || isLongLeaderless()) {
                     wish(node, Wish.GONE);
                 }
             }
@@ -200,13 +204,26 @@ final class Caretaker {
                         .equals(fleet.newestMap().seats().get(node));
     }
 
-    /** A replica says that it waits for the node, or a group has had no leader for longer than any fault lasts. */
-    private boolean isMissed(int node) {
+    private boolean isWaitedFor(int node) {
         return fleet.inService().stream()
-                        .filter(fleet::isAlive)
+                .filter(fleet::isAlive)
+                .flatMap(other -> fleet.replicas(other).stream())
+                .anyMatch(replica -> replica.waitingFor().contains(node));
+    }
+
+    /** Some group has had no leader for longer than any fault lasts. */
+    private boolean isLongLeaderless() {
+        return loop.nanoTime() - allLedAtNanos > LONG_WITHOUT_LEADER.toNanos();
+    }
+
+    /** The word that it is gone has opened the directory's gates, and that has not given the directory a leader. */
+    private boolean isNeededByDirectory(int node) {
+        return isLongLeaderless()
+                && fleet.inService().stream()
                         .flatMap(other -> fleet.replicas(other).stream())
-                        .anyMatch(replica -> replica.waitingFor().contains(node))
-                || loop.nanoTime() - allLedAtNanos > LONG_WITHOUT_LEADER.toNanos();
+                        .filter(replica -> replica.id().equals(Directory.GROUP))
+                        .allMatch(replica -> replica.leadership() == null
+                                && !replica.waitingFor().contains(node));
     }
 
     private void act(int node, Topology.Action action, int through) {
@@ -219,15 +236,17 @@ final class Caretaker {
                     answered.run();
                     story.tell(action + " of node " + node + ": " + result);
                     story.count(action + " answered " + result.getClass().getSimpleName(), 1);
-                    if (result instanceof Topology.Refused && wishFor(node) == wish) {
+                    boolean hopeless =
+                            result instanceof Topology.NoAnswer && wish == Wish.GONE && isNeededByDirectory(node);
+                    if ((result instanceof Topology.Refused || hopeless) && wishFor(node) == wish) {
                         loop.execute(() -> giveUp(node, action));
                     }
                 }));
     }
 
-    /** Does as the refusal says. */
+    /** Does as the refusal or the runbook says. */
     private void giveUp(int node, Topology.Action action) {
-        if (action == Topology.Action.DECLARE_GONE) {
+        if (action == Topology.Action.DECLARE_GONE && !fleet.isInService(node)) {
             story.tell("node " + node + " is rebuilt with an empty disk");
             fleet.rebuild(node);
         }

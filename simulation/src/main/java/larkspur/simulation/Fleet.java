@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import com.google.protobuf.MessageLite;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
@@ -19,6 +20,7 @@ import larkspur.directory.Atlas;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
+import larkspur.directory.v1.Seat;
 import larkspur.load.history.Micros;
 import larkspur.node.ClusterSettings;
 import larkspur.node.Node;
@@ -244,7 +246,7 @@ final class Fleet {
         RandomGenerator random = simulation.newRandom();
         InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
         Network network = new Tap(
-                plant.network(node, process.network(), loop),
+                haltingIfGone(node, plant.network(node, process.network(), loop)),
                 (to, topic, message) -> topic == Network.Topic.DIRECTORY && (isKeptFromNews(node) || isKeptFromNews(to))
                         ? null
                         : message);
@@ -272,6 +274,32 @@ final class Fleet {
                 random,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         host.server = new Wire.Server(loop, api, process::isAlive);
+    }
+
+    /** A node that learns that it has been declared gone throws, which ends a real process. */
+    private Network haltingIfGone(int node, Network network) {
+        return new Network() {
+            @Override
+            public void send(int to, Topic topic, MessageLite message) {
+                network.send(to, topic, message);
+            }
+
+            @Override
+            public void listen(Topic topic, Receiver receiver) {
+                network.listen(topic, (from, message) -> {
+                    try {
+                        receiver.receive(from, message);
+                    } catch (IllegalStateException e) {
+                        if (map(node).seats().get(node).getState() != Seat.State.GONE) {
+                            throw e;
+                        }
+                        story.tell("node " + node + " halts: " + e.getMessage());
+                        story.count("nodes that came back after they were gone", 1);
+                        retire(node);
+                    }
+                });
+            }
+        };
     }
 
     private HttpClient client(SimulatedProcess process, Provider provider) {

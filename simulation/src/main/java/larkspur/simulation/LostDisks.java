@@ -34,8 +34,9 @@ final class LostDisks {
         return true;
     }
 
-    /** Flips one bit of one file, more often near its start since a log's segment ends in unused space. */
+    /** Cuts the power and flips one bit of one file, more often near its start since a log's segment ends in unused space. */
     static String damage(SimulatedDisk disk, Dice dice) {
+        disk.losePower();
         List<String> files = new ArrayList<>();
         Stream.of("log", "map", "stores").forEach(folder -> collect(disk, folder, files));
         if (files.isEmpty()) {
@@ -43,8 +44,6 @@ final class LostDisks {
         }
         String path = dice.pick(files);
         try (Disk.File file = disk.open(path)) {
-            // Only what was synced is sure to be there.
-            file.sync();
             int offset = dice.below(1 + dice.below((int) file.size()));
             disk.flipBit(path, offset);
             return "byte " + offset + " of " + path;
