@@ -15,8 +15,8 @@ import larkspur.replication.StoreId;
 
 /** One round of steps toward the goals: repairs first, one replica of a group at a time, and only a few for each node. */
 final class Mover {
-    /** The second keeps a node's link busy while the first changes members. */
-    private static final int MOST_COPIES_AT_ONCE = 2;
+    /** The second keeps a node's link busy while the first changes members. Other moves can take their time, and go singly. */
+    private static final int MOST_REPAIRS_AT_ONCE = 2;
 
     private final Atlas atlas;
     private final Predicate<Integer> present;
@@ -100,9 +100,9 @@ final class Mover {
         if (coming.isEmpty()) {
             return next.getFirst() == berth.getTarget(0) || newLeaders.add(next.getFirst());
         }
-        return sending.getOrDefault(source(berth), 0) < MOST_COPIES_AT_ONCE
-                && coming.stream()
-                        .allMatch(node -> present.test(node) && receiving.getOrDefault(node, 0) < MOST_COPIES_AT_ONCE);
+        int most = needsRepair(berth) ? MOST_REPAIRS_AT_ONCE : 1;
+        return sending.getOrDefault(source(berth), 0) < most
+                && coming.stream().allMatch(node -> present.test(node) && receiving.getOrDefault(node, 0) < most);
     }
 
     /** A move that can't go on, for want of a majority or of its receiver, takes no turn from the others. */

@@ -112,6 +112,10 @@ final class Consensus {
         return state.leaderState() != null;
     }
 
+    boolean isTakingOver() {
+        return state.candidateState() != null;
+    }
+
     boolean seeksPreVotes() {
         return state.preCandidateState() != null;
     }

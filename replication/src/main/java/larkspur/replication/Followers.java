@@ -45,11 +45,21 @@ final class Followers {
         return pulse.now() - (follower == null ? startedAt : follower.heardAt) > SILENT_PULSES;
     }
 
-    /** It has just said that it is past its gate and not about to stop, and its log is close behind and holds the members. */
-    boolean isCaughtUp(int node) {
+    /** Also true in a term's first moments, when none has spoken yet. */
+    boolean anyMayBeWilling() {
+        return (startedAt >= pulse.now() - FRESH_PULSES && group.members().getVotersCount() > 1)
+                || followers.keySet().stream().anyMatch(this::isWilling);
+    }
+
+    /** It has just said that it is past its gate and not about to stop. */
+    boolean isWilling(int node) {
         Follower follower = followers.get(node);
-        return follower != null
-                && follower.willingAt >= pulse.now() - FRESH_PULSES
+        return follower != null && follower.willingAt >= pulse.now() - FRESH_PULSES;
+    }
+
+    /** It is willing, and its log is close behind and holds the members. */
+    boolean isCaughtUp(int node) {
+        return isWilling(node)
                 && consensus.matchIndex(node) + NEAR_ENTRIES >= consensus.commitIndex()
                 && consensus.matchIndex(node) >= group.members().getPosition().getIndex();
     }

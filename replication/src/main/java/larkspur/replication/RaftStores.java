@@ -129,7 +129,7 @@ public final class RaftStores implements Stores {
     public void handOver(Runnable done) {
         host.leave();
         handOvers.add(new HandOver(host.pulse.now() + HAND_OVER_PULSES, done));
-        replicas.values().forEach(host.commit::include);
+        replicas.values().forEach(Replica::leave);
     }
 
     private void receive(int from, ByteString bytes) throws InvalidProtocolBufferException {

@@ -83,8 +83,8 @@ final class Reign {
         }
     }
 
-    boolean hasHeir() {
-        return !(stage instanceof Leading) || heir(true) != null;
+    boolean mayFindHeir() {
+        return !(stage instanceof Leading) || followers.anyMayBeWilling();
     }
 
     private boolean isFree() {
@@ -116,7 +116,9 @@ final class Reign {
     void proceed() {
         switch (stage) {
             case Draining(int heir, long deadline) -> {
-                if ((store == null || store.isDrained()) && consensus.matchIndex(heir) == log.lastIndex()) {
+                if (!followers.isWilling(heir)) {
+                    enter(new Leading(0));
+                } else if ((store == null || store.isDrained()) && consensus.matchIndex(heir) == log.lastIndex()) {
                     end();
                     enter(new Abdicated(heir, pulse.now() + STEP_PULSES));
                     consensus.askToTakeOver(heir);

@@ -95,7 +95,11 @@ final class Replica {
     }
 
     private void sendRaft(int node, Raft.Builder message) {
-        if (mayStand() || !message.hasVoteRequest()) {
+        // A leader that has asked this node to take over has already stopped serving, so even one that is leaving
+        // obeys.
+        boolean asked = !message.getVoteRequest().getPreVote()
+                && !message.getVoteRequest().getSticky();
+        if (!message.hasVoteRequest() || mayStand() || (asked && gate.isPastFloor())) {
             gate.pass(node, message.setCanLead(isReady() && mayStand()));
         }
     }
@@ -118,7 +122,7 @@ final class Replica {
     }
 
     void receive(int from, Raft message) {
-        if (!gate.admits(from, message) || consensus == null || (message.hasTakeOver() && !mayStand())) {
+        if (!gate.admits(from, message) || consensus == null || (message.hasTakeOver() && !gate.isPastFloor())) {
             return;
         }
         if (message.getVoteRequest().getPreVote() && consensus.seeksPreVotes() && outranks(from, message)) {
@@ -317,9 +321,18 @@ final class Replica {
                 && rows.applied().index() + Followers.NEAR_ENTRIES >= Math.max(leadersCommitIndex, commitIndex());
     }
 
-    /** Whether it leads and has somebody to hand on to. */
+    /** The node is about to stop. A leader looks for an heir, and a follower says that it is none. */
+    void leave() {
+        Leadership leader = leadership();
+        if (leader != null && leader.node() != group.self()) {
+            sendRaft(leader.node(), Raft.newBuilder().setTerm(leader.term()));
+        }
+        host.commit.include(this);
+    }
+
+    /** Whether it leads and may have somebody to hand on to, or has been asked to lead. */
     boolean isHandingOver() {
-        return reign != null && reign.hasHeir();
+        return reign != null ? reign.mayFindHeir() : consensus != null && consensus.isTakingOver();
     }
 
     @Nullable

@@ -94,6 +94,28 @@ class LeadershipTest {
     }
 
     @Test
+    void aRollingRestartThatDoesNotWaitForLeadersToReturnLeavesNoGap() {
+        for (int seed = 0; seed < 30; seed++) {
+            Office office = settled(seed, LONG_LOG);
+            History busy = office.histories.getFirst();
+            for (int node : List.of(0, 1, 2, 1, 0)) {
+                office.cluster
+                        .stores(node)
+                        .handOver(() -> office.simulation
+                                .loop()
+                                .schedule(Duration.ofMillis(20), () -> office.cluster.kill(node)));
+                while (office.cluster.process(node).isAlive()) {
+                    assertThat(office.awaitAnswer(busy)).isLessThan(Duration.ofMillis(200));
+                }
+                office.cluster.start(node);
+                while (!office.isReady(node)) {
+                    assertThat(office.awaitAnswer(busy)).isLessThan(Duration.ofMillis(200));
+                }
+            }
+        }
+    }
+
+    @Test
     void pausesStartNoElection() {
         Office office = settled(1, Office.TINY);
         Leadership before = office.cluster.stores(0).leadership(BUSY);
