@@ -51,6 +51,9 @@ The same change stopped other needless work:
 The builds on the right also have the first changes to [rows in memory](rows-in-memory.md) and a load that holds its writes
 for less time, so the gain is not this change's alone.
 
+With the later work on storage, transport and the JVM, the same two runs took 459 and 234 µs, with median accepts of 9 and
+10 ms, and `verify` passed. Seconds after them an idle node used 2.0% and 1.6% of a core.
+
 ## What did not come true
 
 The aim was to halve the runtime's and the services' own time. In profiles of `flash`, their own frames were 18% of the node
