@@ -22,6 +22,7 @@
     <module>services/payment</module>
     <module>services/stock</module>
     <module>services/shipping</module>
+    <module>examples/loyalty</module>
     <module>providers</module>
     <module>api</module>
     <module>pages</module>
@@ -121,6 +122,11 @@
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit</artifactId>
         <version>1.5.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.networknt</groupId>
+        <artifactId>json-schema-validator</artifactId>
+        <version>3.0.9</version>
       </dependency>
       <dependency>
         <groupId>net.jqwik</groupId>

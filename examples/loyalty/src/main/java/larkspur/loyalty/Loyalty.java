@@ -1,0 +1,89 @@
+package larkspur.loyalty;
+
+import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.UInt64Value;
+import java.util.Set;
+import larkspur.events.OrderRef;
+import larkspur.events.OrderWork;
+import larkspur.events.Reactions;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.rules.Answerer;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Envelope;
+
+/** Gives a customer ten points for each confirmed order. Asked for a customer's id, it answers with the points. */
+public final class Loyalty implements Answerer<StringValue, UInt64Value> {
+    private static final int POINTS_AN_ORDER = 10;
+    private static final Table<UInt64Value> POINTS = new Table<>('p', UInt64Value.getDefaultInstance());
+
+    private final Reactions reactions = new Reactions();
+
+    public Loyalty() {
+        reactions.on(KindCase.ORDER_CONFIRMED, (work, _) -> reward(work));
+    }
+
+    /** Adding is safe: the inbox mark commits with this row, so no event counts twice. */
+    private static void reward(OrderWork work) {
+        var key = OrderRef.prefixOf(work.order().customer());
+        long points = POINTS.getOrEmpty(work.tx(), key).getValue();
+        POINTS.put(work.tx(), key, UInt64Value.of(points + POINTS_AN_ORDER));
+    }
+
+    @Override
+    public String name() {
+        return "loyalty";
+    }
+
+    @Override
+    public int number() {
+        return 4;
+    }
+
+    @Override
+    public Set<Integer> publishes() {
+        return Set.of();
+    }
+
+    @Override
+    public Set<Integer> reactsTo() {
+        return reactions.types();
+    }
+
+    @Override
+    public void onEvent(Transaction tx, Envelope event) {
+        reactions.handle(tx, event);
+    }
+
+    /** Operators replay only what the order's own steps park. Refusing to park has the event tried until a fix is out. */
+    @Override
+    public void onParked(Transaction tx, Envelope event, String error) {
+        throw new IllegalStateException(error);
+    }
+
+    @Override
+    public UInt64Value answer(Transaction tx, StringValue customer) {
+        return POINTS.getOrEmpty(tx, OrderRef.prefixOf(customer.getValue()));
+    }
+
+    @Override
+    public boolean isRepeatable(StringValue customer) {
+        return true;
+    }
+
+    @Override
+    public boolean isSheddable(StringValue customer) {
+        return false;
+    }
+
+    @Override
+    public Parser<StringValue> requests() {
+        return StringValue.parser();
+    }
+
+    @Override
+    public Parser<UInt64Value> replies() {
+        return UInt64Value.parser();
+    }
+}

@@ -1,0 +1,197 @@
+package larkspur.loyalty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.StringValue;
+import com.google.protobuf.UInt64Value;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.intake.Intake;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.payment.Payment;
+import larkspur.platform.Loop;
+import larkspur.replication.Assignment;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores;
+import larkspur.rules.v1.Call;
+import larkspur.rules.v1.Verdict;
+import larkspur.saga.Participant;
+import larkspur.saga.Placement;
+import larkspur.saga.Provider;
+import larkspur.saga.Requests;
+import larkspur.saga.Saga;
+import larkspur.saga.Surroundings;
+import larkspur.saga.gate.AdaptiveGate;
+import larkspur.shipping.Shipping;
+import larkspur.step.StepService;
+import larkspur.stock.Stock;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedProcess;
+import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.Test;
+
+/** The example beside the four real services, on three simulated nodes with the real runtime and Raft. */
+class LoyaltyTest {
+    private static final List<Integer> NODES = List.of(0, 1, 2);
+    private static final StoreId GROUP = new StoreId("orders", 0);
+    private static final Duration MINUTE = Duration.ofMinutes(1);
+
+    private record Doors(Requests<Request, Reply> orders, Requests<StringValue, UInt64Value> points) {}
+
+    private final Simulation simulation = new Simulation(1);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, this::boot);
+    private final Map<Integer, Doors> doors = new HashMap<>();
+    private boolean released = true;
+
+    @Test
+    void eachConfirmedOrderCountsOnceThoughNodesLosePower() {
+        NODES.forEach(cluster::start);
+
+        for (int order = 0; order < 30; order++) {
+            place("ada", "key-" + order);
+            place("ada", "key-" + order);
+            // At a different moment of each order's way.
+            simulation.runFor(Duration.ofMillis(order));
+            cluster.losePower(order % 3);
+            cluster.start(order % 3);
+        }
+        simulation.runFor(MINUTE.multipliedBy(3));
+
+        assertThat(points("ada")).isEqualTo(300);
+        assertThat(points("bob")).isZero();
+    }
+
+    @Test
+    void itCanBeAddedToAClusterThatHasOrders() {
+        released = false;
+        NODES.forEach(cluster::start);
+        place("ada", "before");
+        simulation.runFor(MINUTE);
+
+        released = true;
+        for (int node : NODES) {
+            cluster.kill(node);
+            cluster.start(node);
+            simulation.runFor(MINUTE);
+        }
+        place("ada", "after");
+        simulation.runFor(MINUTE);
+
+        assertThat(points("ada")).isEqualTo(10);
+    }
+
+    private void boot(SimulatedProcess process, Stores stores) {
+        Loop loop = process.loop();
+        var world = new Surroundings(
+                process.node(),
+                loop,
+                process.ticker(),
+                process.network(),
+                () -> Instant.EPOCH.plusNanos(loop.nanoTime()),
+                simulation.newRandom());
+        var intake = new Intake(1000, 1, Duration.ofDays(1), Duration.ofMinutes(15), _ -> false);
+        var loyalty = new Loyalty();
+        List<Participant> participants = new ArrayList<>(List.of(Participant.of(intake)));
+        for (var step : List.of(new Payment(), new Stock(), new Shipping())) {
+            var gate = new AdaptiveGate(loop::nanoTime, world.random());
+            participants.add(
+                    Participant.calling(new StepService(step), new YesToAll(loop), gate, Duration.ofMinutes(15)));
+        }
+        if (released) {
+            participants.add(Participant.of(loyalty));
+        }
+        var saga = new Saga(world, stores, new OneGroup(), participants);
+        doors.put(
+                process.node(), new Doors(saga.requestsTo(intake, () -> false), saga.requestsTo(loyalty, () -> false)));
+        stores.place(GROUP, Assignment.founding(NODES), store -> saga.lead(GROUP, store));
+    }
+
+    private void place(String customer, String key) {
+        var basket = Basket.newBuilder()
+                .setCurrency("USD")
+                .addLines(Line.newBuilder().setSku("TEAPOT-1").setQuantity(1).setUnitPrice(1999));
+        var order = PlaceOrder.newBuilder()
+                .setCustomer(customer)
+                .setIdempotencyKey(key)
+                .setBasket(basket);
+        assertThat(ask(Doors::orders, Request.newBuilder().setPlace(order).build())
+                        .hasOrder())
+                .isTrue();
+    }
+
+    private long points(String customer) {
+        return ask(Doors::points, StringValue.of(customer)).getValue();
+    }
+
+    /** Asks again until the shard has a leader, as a client would. */
+    private <Q extends MessageLite, R extends MessageLite> R ask(Function<Doors, Requests<Q, R>> door, Q request) {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            List<Optional<R>> outcome = new ArrayList<>();
+            cluster.process(0)
+                    .loop()
+                    .execute(() -> door.apply(doors.get(0))
+                            .ask(
+                                    0,
+                                    request,
+                                    Duration.ZERO,
+                                    reply -> outcome.add(Optional.of(reply)),
+                                    _ -> outcome.add(Optional.empty())));
+            simulation.runUntil(() -> !outcome.isEmpty(), MINUTE);
+            if (outcome.getFirst().isPresent()) {
+                return outcome.getFirst().get();
+            }
+            simulation.runFor(Duration.ofMillis(200));
+        }
+        throw new AssertionError("the shard never answered");
+    }
+
+    private record OneGroup() implements Placement {
+        @Override
+        public int shards() {
+            return 1;
+        }
+
+        @Override
+        public StoreId groupOf(StoreId store) {
+            return GROUP;
+        }
+
+        @Override
+        public List<Integer> nodesOf(StoreId group) {
+            return NODES;
+        }
+    }
+
+    private record YesToAll(Loop loop) implements Provider {
+        private static final Map<String, String> RESULTS =
+                Map.of("authorize", "authorized", "capture", "captured", "reserve", "reserved", "book", "booked");
+
+        @Override
+        public void send(Call call, Consumer<Answer> callback) {
+            var verdict = Verdict.newBuilder().setResult(RESULTS.get(call.getOperation()));
+            loop.execute(() -> callback.accept(new Decided(verdict.build())));
+        }
+
+        @Override
+        public void close(Call call, Consumer<Answer> callback) {
+            send(call, callback);
+        }
+
+        @Override
+        public void ping(String operation, Consumer<Boolean> callback) {
+            loop.execute(() -> callback.accept(true));
+        }
+    }
+}
