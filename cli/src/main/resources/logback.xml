@@ -1,14 +1,26 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <configuration>
-  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+  <!-- One of the two appenders is always unused, of which Logback would warn at every start. -->
+  <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
       <!-- One line for each event, stack trace included, so that no text of a user's can pass for another event. -->
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%replace(%msg%n%ex){'\s+\z', ''}){'[\p{Cc}\u2028\u2029]+', ' | '}%n%nopex</pattern>
     </encoder>
   </appender>
+  <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
+      <withFormattedMessage>true</withFormattedMessage>
+      <withSequenceNumber>false</withSequenceNumber>
+      <withNanoseconds>false</withNanoseconds>
+      <withContext>false</withContext>
+      <withMDC>false</withMDC>
+    </encoder>
+  </appender>
   <logger name="io.microraft" level="${LARKSPUR_RAFT_LOG_LEVEL:-ERROR}"/>
   <root level="${LARKSPUR_LOG_LEVEL:-INFO}">
-    <appender-ref ref="stderr"/>
+    <appender-ref ref="${larkspur.log.format:-text}"/>
   </root>
 </configuration>

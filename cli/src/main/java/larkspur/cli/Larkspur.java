@@ -8,10 +8,13 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import larkspur.load.DurationConverter;
 import larkspur.load.LoadCommand;
+import larkspur.node.DeclaredGone;
 import larkspur.node.NodeCommand;
 import larkspur.shop.ShopCommand;
 import larkspur.simulators.SimulateCommand;
@@ -79,6 +82,14 @@ public final class Larkspur {
     private Larkspur() {}
 
     public static void main(String[] args) {
+        // Logback would take any other name for an appender that is missing, and log nothing.
+        String format =
+                System.getenv().getOrDefault("LARKSPUR_LOG_FORMAT", "").strip().toLowerCase(Locale.ROOT);
+        if (!format.matches("|text|json")) {
+            System.err.println("larkspur: LARKSPUR_LOG_FORMAT must be text or json");
+            System.exit(ExitCode.USAGE);
+        }
+        System.setProperty("larkspur.log.format", format.isEmpty() ? "text" : format);
         System.exit(commandLine(System.getenv()).execute(args));
     }
 
@@ -142,8 +153,9 @@ public final class Larkspur {
 
     private static int reportFailure(Exception e, CommandLine command) {
         LoggerFactory.getLogger(Larkspur.class).debug("The command failed", e);
-        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describe(e));
-        return ExitCode.SOFTWARE;
+        Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
+        command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describe(cause));
+        return cause instanceof DeclaredGone ? DeclaredGone.EXIT_CODE : ExitCode.SOFTWARE;
     }
 
     /** The JDK's file exceptions give only a path as their message. */

@@ -28,7 +28,8 @@ final class Launcher {
         // This command's own options, such as LARKSPUR_NODES, would mean something else to the other.
         builder.environment()
                 .keySet()
-                .removeIf(name -> name.startsWith(OptionSources.PREFIX) && !name.matches(".*_(JAVA_OPTS|LOG_LEVEL)"));
+                .removeIf(name ->
+                        name.startsWith(OptionSources.PREFIX) && !name.matches(".*_(JAVA_OPTS|LOG_LEVEL|LOG_FORMAT)"));
         return builder.redirectInput(new File("/dev/null")).redirectErrorStream(true);
     }
 }

@@ -56,6 +56,11 @@ class MembershipIT {
             List<JsonNode> orders = placeOneInEach(cluster.storefront(0), 4, IntStream.range(0, 4));
             cluster.run("nodes", "gone", "1", "--yes").failedWith("still answers");
 
+            List<String> command = cluster.node(1)
+                    .path("command")
+                    .valueStream()
+                    .map(JsonNode::asString)
+                    .toList();
             cluster.kill(1);
             Disks.delete(Path.of(cluster.node(1).path("data_dir").asString()));
             awaitStatus(
@@ -77,6 +82,12 @@ class MembershipIT {
 
             cluster.run("down").succeeded();
             assertThat(cluster.run("up").succeeded().out()).contains("node-3").doesNotContain("node-1");
+
+            // If it does come back it halts on hearing so, and then tells its service manager to give up.
+            assertThat(Run.of(new ProcessBuilder(command), "").exitCode()).isIn(70, 78);
+            Run again = Run.of(new ProcessBuilder(command), "");
+            assertThat(again.err()).contains("Node 1 has been declared gone");
+            assertThat(again.exitCode()).isEqualTo(78);
         }
     }
 

@@ -5,6 +5,7 @@ import java.util.Map;
 import larkspur.api.Cluster;
 import larkspur.directory.Directory;
 import larkspur.directory.Resident;
+import larkspur.directory.v1.Seat;
 import larkspur.intake.Intake;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
@@ -52,6 +53,10 @@ public record Node(Cluster cluster, Directory directory) {
                         strain.shortOfDisk(),
                         settings.repairAfter()),
                 stores);
+        if (directory.atlas().seats().stream()
+                .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == Seat.State.GONE)) {
+            throw new DeclaredGone(own.id());
+        }
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(world, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
         Intake intake = new Intake(

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import larkspur.api.Cluster;
 import larkspur.api.v1.NodeReport;
@@ -40,6 +41,10 @@ final class NodeMetrics {
     private final Cluster cluster;
     private final MeterRegistry registry;
     private final Map<Series, Double> values = new HashMap<>();
+    /** The last reading of each shard that this node leads. */
+    private final Map<Integer, Backlog> readings = new HashMap<>();
+
+    private final OutageLog outages = new OutageLog();
 
     NodeMetrics(NettyLoop loop, Cluster cluster, MeterRegistry registry) {
         this.loop = loop;
@@ -60,9 +65,14 @@ final class NodeMetrics {
         for (int shard = 0; shard < cluster.shards(); shard++) {
             Tags tags = Tags.of("shard", Integer.toString(shard));
             if (cluster.nodesOf(shard).getFirst() == cluster.self()) {
-                ask(shard, READ_BACKLOG, reply -> show(tags, reply.getBacklog()));
+                int led = shard;
+                ask(shard, READ_BACKLOG, reply -> {
+                    show(tags, reply.getBacklog());
+                    count(led, reply.getBacklog());
+                });
                 ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
             } else if (values.containsKey(new Series("backlog.limit", tags))) {
+                readings.remove(shard);
                 show(tags, Backlog.getDefaultInstance());
                 show(tags, Causes.getDefaultInstance());
             }
@@ -78,7 +88,15 @@ final class NodeMetrics {
         });
     }
 
+    /** A shard's own totals would jump as its leader moves, so a node counts what was added while it led. */
+    private void count(int shard, Backlog now) {
+        Backlog before = Objects.requireNonNullElse(readings.put(shard, now), now);
+        registry.counter("larkspur.orders.accepted").increment((double) (now.getAccepted() - before.getAccepted()));
+        registry.counter("larkspur.orders.settled").increment((double) (now.getSettled() - before.getSettled()));
+    }
+
     private void show(NodeReport report) {
+        outages.observe(report);
         set("replicas.unready", Tags.empty(), (double) report.getReplicasList().stream()
                 .filter(replica -> !replica.getReady())
                 .count());
