@@ -16,8 +16,9 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Holds answers against the published description. */
-final class OpenApi {
-    static final JsonNode DOCUMENT = JsonMapper.shared().readTree(HttpApi.class.getResourceAsStream("openapi.json"));
+public final class OpenApi {
+    public static final JsonNode DOCUMENT =
+            JsonMapper.shared().readTree(HttpApi.class.getResourceAsStream("openapi.json"));
 
     private static final SchemaRegistry REGISTRY = SchemaRegistry.withDefaultDialect(
             SpecificationVersion.DRAFT_2020_12,
@@ -37,8 +38,8 @@ final class OpenApi {
         return node.has("$ref") ? DOCUMENT.at(node.get("$ref").asString().substring(1)) : node;
     }
 
-    static void check(Route route, HttpResponse response) {
-        JsonNode responses = operation(route).required("responses");
+    public static void check(JsonNode operation, HttpResponse response) {
+        JsonNode responses = operation.required("responses");
         String status = Integer.toString(response.status());
         JsonNode described = resolve(responses.required(responses.has(status) ? status : status.charAt(0) + "XX"));
         described.path("headers").forEachEntry((name, header) -> {

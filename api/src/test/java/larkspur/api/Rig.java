@@ -89,7 +89,7 @@ final class Rig {
         api.routes().stream()
                 .filter(route -> route.method().equals(request.method()) && route.matches(path))
                 .findFirst()
-                .ifPresent(route -> OpenApi.check(route, response));
+                .ifPresent(route -> OpenApi.check(OpenApi.operation(route), response));
         return response;
     }
 

@@ -3,6 +3,7 @@ package larkspur.api;
 import static larkspur.api.Rig.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.util.List;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -64,6 +65,14 @@ class RoutesTest {
                             .map(parameter -> parameter.get("name").asString()))
                     .containsExactlyElementsOf(route.parameters());
         }
+    }
+
+    @Test
+    void theDescriptionIsValidOpenApi() {
+        var parsed = new OpenAPIV3Parser().readContents(OpenApi.DOCUMENT.toString());
+
+        assertThat(parsed.getMessages()).isEmpty();
+        assertThat(parsed.isOpenapi31()).isTrue();
     }
 
     @Test

@@ -16,7 +16,7 @@ final class TestCluster implements AutoCloseable {
 
     private final Path dir;
 
-    private TestCluster(Path dir) {
+    TestCluster(Path dir) {
         this.dir = dir;
     }
 

@@ -1,0 +1,77 @@
+# For `promtool test rules`: every alert fires on its trouble, and none on a healthy sale.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+
+tests:
+  - name: a healthy sale, in which a shard has changed its leader
+    interval: 15s
+    input_series:
+      - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
+      - {series: 'up{job="other", instance="b"}', values: 0x80}
+      - {series: 'larkspur_gate_operations_down{provider="payment"}', values: 0x80}
+      - {series: 'larkspur_gate_calls_per_second{provider="payment"}', values: Inf+0x80}
+      - {series: larkspur_orders_accepted_total, values: 0+15000x80}
+      - {series: 'larkspur_backlog_orders{instance="a", shard="0", state="moving"}', values: 2000x80}
+      - {series: 'larkspur_backlog_limit{instance="a", shard="0"}', values: 200000x80}
+      - {series: 'larkspur_backlog_limit{instance="c", shard="0"}', values: 0x80}
+      - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 0x80}
+      - {series: larkspur_replicas_leaderless, values: 0x78 1 0}
+      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
+      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+10x80}
+      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+14950x80}
+      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
+      - {series: 'disk_free_bytes{job="larkspur"}', values: 60x80}
+      - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertstate="firing"}[20m])
+        eval_time: 20m
+        exp_samples: []
+
+  - name: everything at once
+    interval: 15s
+    input_series:
+      - {series: 'up{job="larkspur", instance="a"}', values: 0x80}
+      - {series: 'larkspur_gate_operations_down{provider="payment"}', values: 1x80}
+      - {series: 'larkspur_gate_calls_per_second{provider="warehouse"}', values: 300x80}
+      - {series: larkspur_orders_accepted_total, values: 0+15000x80}
+      - {series: 'larkspur_backlog_orders{shard="0", state="moving"}', values: 150000x80}
+      - {series: 'larkspur_backlog_limit{shard="0"}', values: 200000x80}
+      - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 7x80}
+      - {series: 'larkspur_dead_letters{reason="processing_error"}', values: 1x80}
+      - {series: 'larkspur_dead_letters{reason="provider_refused"}', values: 1x80}
+      - {series: larkspur_replicas_unready, values: 3x80}
+      - {series: larkspur_replicas_leaderless, values: 3x80}
+      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
+      - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+500x80}
+      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+10000x80}
+      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.1"}', values: 0+15000x80}
+      - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
+      - {series: 'disk_free_bytes{job="larkspur"}', values: 20x80}
+      - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LarkspurProviderDown"}', value: 1}
+          - {labels: '{alertname="LarkspurProviderThrottles"}', value: 1}
+          - {labels: '{alertname="LarkspurSlowSettling"}', value: 1}
+          - {labels: '{alertname="LarkspurBacklogFilling"}', value: 1}
+          - {labels: '{alertname="LarkspurStuckOrders"}', value: 1}
+          - {labels: '{alertname="LarkspurPoison"}', value: 1}
+          - {labels: '{alertname="LarkspurFollowUpRefused"}', value: 1}
+          - {labels: '{alertname="LarkspurNodeDown"}', value: 1}
+          - {labels: '{alertname="LarkspurReplicaNotReady"}', value: 1}
+          - {labels: '{alertname="LarkspurNoLeader"}', value: 1}
+          - {labels: '{alertname="LarkspurOrdersTurnedAway"}', value: 1}
+          - {labels: '{alertname="LarkspurSlowAccepts"}', value: 1}
+          - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
+
+  - name: a job under another name
+    interval: 15s
+    input_series:
+      - {series: 'up{job="orders"}', values: 1x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LarkspurNotScraped"}', value: 1}

@@ -1,0 +1,116 @@
+# Prometheus alert rules for one cluster. Each `runbook` is a section of the manual that says what to do.
+groups:
+  - name: larkspur
+    rules:
+      - alert: LarkspurProviderDown
+        expr: max by (provider) (larkspur_gate_operations_down) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.provider }} provider is down"
+          runbook: docs/runbook.md#provider-down
+
+      - alert: LarkspurProviderThrottles
+        expr: min by (provider) (larkspur_gate_calls_per_second) < +Inf
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Calls to the {{ $labels.provider }} provider are held back"
+          runbook: docs/runbook.md#slow-settling
+
+      - alert: LarkspurSlowSettling
+        expr: |
+          sum(larkspur_backlog_orders{state=~"moving|finishing"})
+            > 100 + 10 * sum(rate(larkspur_orders_accepted_total[1m]))
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} orders are unfinished"
+          runbook: docs/runbook.md#slow-settling
+
+      - alert: LarkspurBacklogFilling
+        expr: max(sum by (shard) (larkspur_backlog_orders) / (sum by (shard) (larkspur_backlog_limit) > 0)) > 0.5
+        labels: {severity: page}
+        annotations:
+          summary: "The fullest shard has {{ $value | humanizePercentage }} of its backlog limit"
+          runbook: docs/runbook.md#backlog-filling
+
+      - alert: LarkspurStuckOrders
+        expr: sum by (reason) (larkspur_dead_letters{reason=~".*_unavailable"}) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanize }} dead letters wait for a replay ({{ $labels.reason }})"
+          runbook: docs/runbook.md#stuck-orders
+
+      - alert: LarkspurPoison
+        expr: sum(larkspur_dead_letters{reason="processing_error"}) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value | humanize }} messages could not be processed"
+          runbook: docs/runbook.md#poison
+
+      - alert: LarkspurFollowUpRefused
+        expr: sum(larkspur_dead_letters{reason="provider_refused"}) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A provider has refused {{ $value | humanize }} captures or undos"
+          runbook: docs/runbook.md#capture-or-undo-refused
+
+      - alert: LarkspurNodeDown
+        expr: up{job="larkspur"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/runbook.md#node-down
+
+      - alert: LarkspurNotScraped
+        expr: absent(up{job="larkspur"})
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Prometheus has no job named larkspur, so no other alert can fire"
+          runbook: docs/runbook.md#alarms
+
+      - alert: LarkspurReplicaNotReady
+        expr: larkspur_replicas_unready > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} replicas that are not ready"
+          runbook: docs/runbook.md#replica-not-ready
+
+      - alert: LarkspurNoLeader
+        expr: max(larkspur_replicas_leaderless) > 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "A node knows no leader for {{ $value }} of its replicas"
+          runbook: docs/runbook.md#replica-not-ready
+
+      - alert: LarkspurOrdersTurnedAway
+        expr: |
+          sum(rate(larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}[1m]))
+            / sum(rate(larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders"}[1m])) > 0.01
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of new orders get a 503"
+          runbook: docs/runbook.md#overload
+
+      - alert: LarkspurSlowAccepts
+        expr: |
+          histogram_quantile(0.99, sum by (le) (
+            rate(larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202"}[1m]))) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One order in a hundred takes over {{ $value | humanizeDuration }} to be accepted"
+          runbook: docs/runbook.md#overload
+
+      - alert: LarkspurDiskFilling
+        expr: disk_free_bytes{job="larkspur"} / disk_total_bytes{job="larkspur"} < 0.25
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+          runbook: docs/runbook.md#disk-filling
