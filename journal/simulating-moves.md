@@ -29,6 +29,7 @@ A seed means something else after most changes, so the rows don't add up.
 | 4,000, with ticks up to 12 ms apart | 1 | The first surprise below |
 | 4,000 with only moves, lost disks, old maps, torn writes and a rough network | 5 | The wrong fix for it in three; the second surprise; the harness |
 | The same 4,000, after those | 0 | |
+| 14,000 with all faults (7,000 each from 700,000 and 800,000): 260,000 confirmed orders, 130,000 changes of members, 23,000 joins | 2 | P10's allowance; the harness divided by zero |
 
 No seed lost an order or repeated a call's effect.
 
@@ -50,7 +51,7 @@ was worse: three seeds of 4,000 were told that nothing had changed when it had. 
 one, the survivor's map may not show that, so `gone` gets no answer and no advice.
 
 The P8 check timed a refusal by its answer alone, and the seed had a node paused until that second. It now takes the whole time
-from question to answer. The P10 failure is the known one: a group waited for a destroyed node for longer than the check allows.
+from question to answer. The P10 failures are the known one: a group waited for a destroyed node for longer than the check allows.
 
 ## Wrong guesses in the harness
 

@@ -77,6 +77,10 @@ final class Layout {
             flaws.add("nodes " + silent + " are off, and still count as active");
             return;
         }
+        if (pool.isEmpty()) {
+            flaws.add("no node is active for " + service);
+            return;
+        }
         long zones = Math.min(COPIES, zonesOf(pool));
         berths.forEach(berth -> judgeGroup(berth, pool, zones));
 
