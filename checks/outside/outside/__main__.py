@@ -20,6 +20,8 @@ from .scenarios import LANES
 from .trial import Scenario, conduct
 
 TRIAL_LIMIT_S = 300
+# A cluster has ports from +0, +99 and +198, and its proxy from +20. The last lane has no proxy, and fits in the gaps.
+LANE_PORTS = (0, 200, 60)
 
 
 def parse_options() -> argparse.Namespace:
@@ -71,7 +73,10 @@ def main() -> bool:
     print(f"Seed {options.seed}; evidence in {options.dir}", file=sys.stderr)
     lanes = [[scenario for scenario in lane if scenario.name in options.only] for lane in LANES]
     with ProcessPoolExecutor(len(lanes)) as pool:
-        runs = [pool.submit(run_lane, lane, options.port + 200 * index, options) for index, lane in enumerate(lanes)]
+        runs = [
+            pool.submit(run_lane, lane, options.port + port, options)
+            for port, lane in zip(LANE_PORTS, lanes, strict=True)
+        ]
         results = [outcome for run in runs for outcome in run.result()]
     outcomes = [outcome for outcome in results if outcome]
     if outcomes:

@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 from .cluster import Cluster
 from .record import Call, Intent, Recorder, View
+from .tokens import token
 from .wire import Reply
 
 MOST_OPEN = 300
@@ -20,6 +21,8 @@ class Client:
 
     def __init__(self, cluster: Cluster, recorder: Recorder, dice: random.Random) -> None:
         self._nodes = cluster.nodes
+        self._members = cluster.members
+        self._token_key = cluster.info["token_key"]
         self._recorder = recorder
         self._dice = dice
         self._walks = itertools.count()
@@ -35,12 +38,15 @@ class Client:
         return await self._call("place", "POST", intent.customer, "", headers, body.encode(), intent=intent.number)
 
     async def read(self, customer: str, order: str, kind: str = "read") -> Call:
-        return await self._call(kind, "GET", customer, f"/{order}", self._storefront, order=order)
+        return await self._call(kind, "GET", customer, f"/{order}", self._reader(customer), order=order)
+
+    async def read_as(self, reader: str, seen: View) -> Call:
+        return await self._call("forbidden", "GET", seen.customer, f"/{seen.id}", self._token(reader), order=seen.id)
 
     async def wait(self, seen: View, wait_s: int) -> Call:
         path = f"/{seen.id}?after_version={seen.version}&wait={wait_s}s"
         facts = {"order": seen.id, "after_version": seen.version, "wait_s": wait_s}
-        return await self._call("wait", "GET", seen.customer, path, self._storefront, **facts)
+        return await self._call("wait", "GET", seen.customer, path, self._reader(seen.customer), **facts)
 
     async def act(self, verb: str, customer: str, order: str) -> Call:
         return await self._call(verb, "POST", customer, f"/{order}/{verb}", self._operator, order=order)
@@ -51,7 +57,7 @@ class Client:
         for _ in range(pages):
             node, start = await self._any_node(), time.time()
             path = f"/v1/customers/{customer}/orders?limit={limit}&cursor={quote(cursor)}"
-            reply = await self._nodes[node].send("GET", path, self._storefront)
+            reply = await self._nodes[node].send("GET", path, self._reader(customer))
             end = time.time()
             page = reply.json() if reply.status == 200 else {"orders": [], "next_cursor": cursor}
             cursor, views = page["next_cursor"], [View.of(order) for order in page["orders"]]
@@ -67,10 +73,21 @@ class Client:
         reply = await self._nodes[node].send("POST", "/v1/replays", self._operator, b"{}")
         self._recorder.add(Call("replay_all", node, start, time.time(), reply.status, _code(reply), "", []))
 
-    async def ask(self, path: str) -> Any:
+    async def ask(self, path: str, through: int | None = None) -> Any:
         """An operator's question, which is not recorded. None unless it is answered."""
-        reply = await self._nodes[await self._any_node()].send("GET", path, self._operator)
+        node = await self._any_node() if through is None else through
+        reply = await self._nodes[node].send("GET", path, self._operator)
         return reply.json() if reply.status == 200 else None
+
+    async def tell(self, path: str) -> Reply:
+        """An operator's order about a node, which is not recorded."""
+        return await self._nodes[await self._any_node()].send("POST", path, self._operator, timeout_s=10)
+
+    def _reader(self, customer: str) -> dict[str, str]:
+        return self._token(customer) if self._dice.random() < 0.3 else self._storefront
+
+    def _token(self, customer: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {token(self._token_key, customer)}"}
 
     async def _call(
         self, kind: str, method: str, customer: str, path: str, headers: dict[str, str], body: bytes = b"", **facts: Any
@@ -87,7 +104,7 @@ class Client:
 
     async def _any_node(self) -> int:
         """Passes over a node that is sitting on many requests, or connecting to it would take all the client's time."""
-        while not (nodes := [node for node, server in enumerate(self._nodes) if server.open_requests < MOST_OPEN]):
+        while not (nodes := [node for node in self._members if self._nodes[node].open_requests < MOST_OPEN]):
             await asyncio.sleep(0.5)
         return self._dice.choice(nodes)
 

@@ -1,15 +1,16 @@
-"""The processes of one `larkspur up`, handled through cluster.json alone."""
+"""The processes of one `larkspur up`, handled through cluster.json alone, and the nodes that join it."""
 
 import asyncio
 import contextlib
 import json
 import os
 import selectors
+import shutil
 import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +26,8 @@ class Cluster:
         self.size = size
         self.info: dict[str, Any] = {}
         self.nodes = [Server(f"http://127.0.0.1:{port + node}") for node in range(size)]
+        self.members = list(range(size))  # the nodes that a load balancer would know of, whether up or not
+        self.zones: dict[int, str | None] = dict.fromkeys(self.members)
         self._port = port
         self._pidfds: dict[int, int] = {}  # unlike a pid, these can't come to mean another process
         self._proxy: subprocess.Popen[bytes] | None = None
@@ -40,6 +43,7 @@ class Cluster:
             supervisor.cancel()
         for node in self._pidfds:
             self.send_signal(node, signal.SIGCONT)
+        await self.stop(range(self.size, len(self.nodes)))
         await self._larkspur("down")
         if self._proxy:
             self._proxy.kill()
@@ -51,16 +55,42 @@ class Cluster:
             raise RuntimeError(f"larkspur {command} failed: {done.stdout}{done.stderr}")
 
     async def route_through_proxy(self) -> None:
-        """Restarts the nodes, each with --peers that lead to the others through the proxy."""
-        command = [sys.executable, "-P", proxy.__file__, str(self._port), str(self.size)]
-        self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
-        await self.stop(range(self.size), signal.SIGTERM)
-        for node, entry in enumerate(self.info["nodes"]):
+        """Gives each node --peers that lead to the others through the proxy."""
+
+        def peers(node: int) -> list[str]:
             ports = [proxy.proxy_port(self._port, node, other) for other in range(self.size)]
             ports[node] = proxy.peer_port(self._port, node)
-            entry["command"] += ["--peers", ",".join(f"127.0.0.1:{port}" for port in ports)]
+            return ["--peers", ",".join(f"127.0.0.1:{port}" for port in ports)]
+
+        command = [sys.executable, "-P", proxy.__file__, str(self._port), str(self.size)]
+        self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
+        await self.found_again(peers)
+
+    async def divide_into_zones(self) -> None:
+        self.zones = {node: "abc"[node % 3] for node in self.members}
+        await self.found_again(lambda node: [f"--zone={self.zones[node]}"])
+
+    async def found_again(self, options: Callable[[int], list[str]]) -> None:
+        """Starts the founders on empty folders, with options that `up` does not have."""
+        await self.stop(self.members)
+        for node in self.members:
+            shutil.rmtree(self.data_dir(node))
+            self.info["nodes"][node]["command"] += options(node)
             self.start(node)
-        await self.await_ready()
+        if trouble := await self.await_ready():
+            raise RuntimeError(f"the cluster did not start: {trouble}")
+
+    def add_node(self, zone: str | None) -> int:
+        """Starts a node that joins. The launcher and the file of secrets are the founders'."""
+        node = len(self.nodes)
+        self.nodes.append(Server(f"http://127.0.0.1:{self._port + node}"))
+        self.zones[node] = zone
+        data_dir, log = self.folder / "data" / f"node-{node}", self.folder / "logs" / f"node-{node}.log"
+        command = [self.info["nodes"][0]["command"][0], "node", f"--config={self.folder / 'secrets.properties'}"]
+        command += [f"--url={self.nodes[node].url}", f"--data-dir={data_dir}", *([f"--zone={zone}"] if zone else [])]
+        self.info["nodes"].append({"data_dir": data_dir, "log": log, "command": command})
+        self.start(node)
+        return node
 
     def cut(self, links: Iterable[proxy.Link], reset: bool = False) -> None:
         assert self._proxy and self._proxy.stdin
@@ -76,6 +106,9 @@ class Cluster:
         with self.log(node).open("ab") as log:
             # In a session of its own, as `up` starts it, the node gets its own share of the CPU.
             command = self.info["nodes"][node]["command"]
+            if node >= self.size:
+                others = (self.nodes[other].url for other in self.members if other != node)
+                command = [*command, "--join", ",".join(others)]
             process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
         self._pidfds[node] = os.pidfd_open(process.pid)
 
@@ -106,15 +139,20 @@ class Cluster:
         while any(map(self.running, nodes)):
             await asyncio.sleep(0.02)
 
-    async def await_ready(self, patience_s: float = 60) -> list[str]:
-        """Waits for /readyz on every node. Returns what is wrong if one exits or the time runs out."""
+    async def await_ready(self, patience_s: float = 60, nodes: list[int] | None = None) -> list[str]:
+        """Waits for /readyz on every member. Returns what is wrong if one exits or the time runs out."""
         deadline = time.monotonic() + patience_s
+        nodes = nodes or list(self.members)
         while True:
-            unsupervised = self._pidfds.keys() - self._supervisors.keys()
+            unsupervised = nodes - self._supervisors.keys()
             if exited := [f"node {node} exited" for node in unsupervised if not self.running(node)]:
                 return exited
-            replies = await asyncio.gather(*(server.send("GET", "/readyz") for server in self.nodes))
-            late = [f"node {node}: {reply.body!r}" for node, reply in enumerate(replies) if reply.status != 200]
+            replies = await asyncio.gather(*(self.nodes[node].send("GET", "/readyz") for node in nodes))
+            late = [
+                f"node {node}: {reply.body!r}"
+                for node, reply in zip(nodes, replies, strict=True)
+                if reply.status != 200
+            ]
             if not late or time.monotonic() > deadline:
                 return late
             await asyncio.sleep(0.1)

@@ -1,11 +1,13 @@
 """Requests as people get them wrong, each with the answer that docs/api.md gives for it."""
 
 import json
+import time
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 from .cluster import Cluster
 from .record import Probe, Recorder
+from .tokens import token
 
 ORDERS = "/v1/customers/clumsy/orders"
 LINE = {"sku": "TEAPOT-1", "quantity": 2, "unit_price": 1999}
@@ -64,9 +66,25 @@ def _mistakes(operator_key: str) -> Iterator[Mistake]:
         yield Mistake(400, query.split("=")[0], "GET", f"{ORDERS}?{query}", b"")
 
 
+def _token_mistakes(key: str, storefront_key: str) -> Iterator[Mistake]:
+    def using(text: str, status: int, named: str, path: str = ORDERS) -> Mistake:
+        return Mistake(status, named, "GET", path, b"", {"Authorization": f"Bearer {text}"})
+
+    now, good = int(time.time()), token(key, "clumsy")
+    yield using(token(key, "clumsy", exp=now - 60), 401, "token_expired")
+    for claims in ({"exp": None}, {"exp": now * 1000}, {"exp": now + 7200}, {"nbf": now + 300}, {"aud": None}):
+        yield using(token(key, "clumsy", **claims), 401, "unauthorized")
+    for text in (token(storefront_key, "clumsy"), token(key, "clumsy", sub=None), good[:-4], key):
+        yield using(text, 401, "unauthorized")
+    for path in ("/v1/customers/Clumsy/orders", "/v1/dead-letters", "/v1/topology", "/v1/nodes"):
+        yield using(good, 403, "forbidden", path)
+    yield Mistake(403, "forbidden", headers={"Authorization": f"Bearer {good}"})
+
+
 async def make_mistakes(cluster: Cluster, recorder: Recorder) -> None:
     usual = {"Authorization": f"Bearer {cluster.info['storefront_key']}", "Content-Type": "application/json"}
-    for number, mistake in enumerate(_mistakes(cluster.info["operator_key"])):
+    with_tokens = _token_mistakes(cluster.info["token_key"], cluster.info["storefront_key"])
+    for number, mistake in enumerate([*_mistakes(cluster.info["operator_key"]), *with_tokens]):
         headers = usual | {"Idempotency-Key": f"mistake-{number}"} | mistake.headers
         headers = {name: value for name, value in headers.items() if value is not None}
         reply = await cluster.nodes[number % cluster.size].send(mistake.method, mistake.path, headers, mistake.body)

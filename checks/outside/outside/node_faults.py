@@ -7,9 +7,10 @@ import shutil
 import signal
 import subprocess
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
+from .client import Client
 from .cluster import Cluster
 from .record import Fault, Probe, Recorder
 
@@ -18,54 +19,72 @@ EXIT_LIMIT_S = 8
 
 
 class NodeFaults:
-    def __init__(self, cluster: Cluster, recorder: Recorder, dice: random.Random) -> None:
+    def __init__(self, cluster: Cluster, client: Client, recorder: Recorder, dice: random.Random) -> None:
         self._cluster = cluster
+        self._client = client
         self._recorder = recorder
         self._dice = dice
-        self._all = range(cluster.size)
 
-    async def kill(self) -> None:
-        async with self._fault("SIGKILL") as node:
+    async def kill(self, moving: int | None = None) -> None:
+        async with self._fault_on("SIGKILL", moving) as node:
             await self._bounce(node, signal.SIGKILL)
 
     async def terminate(self) -> None:
-        async with self._fault("SIGTERM") as node:
+        async with self.fault("SIGTERM") as node:
             await self._bounce(node, signal.SIGTERM)
 
-    async def kill_all(self) -> None:
-        async with self._fault("SIGKILL of all nodes", leaves_majority=False):
-            await self._cluster.stop(self._all)
-            for node in self._all:
+    async def kill_all(self, moving: int | None = None) -> None:
+        async with self._fault_on("SIGKILL of all nodes", moving, leaves_majority=False):
+            await self._cluster.stop(self._cluster.members)
+            for node in self._cluster.members:
                 self._cluster.start(node)
 
-    async def freeze(self, seconds: float = DOWN_S) -> None:
-        async with self._fault(f"SIGSTOP for {seconds} s") as node:
+    async def rolling_restart(self) -> None:
+        """As the runbook has it: the next node goes as soon as the last one is ready."""
+        async with self.fault("rolling restart", victims=(), planned="restart"):
+            for node in self._cluster.members:
+                await self._cluster.stop([node], signal.SIGTERM)
+                self._cluster.start(node)
+                if await self._cluster.await_ready():
+                    return
+
+    async def starve(self) -> None:
+        """The node runs for a fifth of the time, in pauses too short for an election, and so must shed load."""
+        async with self.fault("starved of CPU") as node:
+            for _ in range(25):
+                self._cluster.send_signal(node, signal.SIGSTOP)
+                await asyncio.sleep(0.16)
+                self._cluster.send_signal(node, signal.SIGCONT)
+                await asyncio.sleep(0.04)
+
+    async def freeze(self, moving: int | None = None, seconds: float = DOWN_S) -> None:
+        async with self._fault_on(f"SIGSTOP for {seconds} s", moving) as node:
             self._cluster.send_signal(node, signal.SIGSTOP)
             await asyncio.sleep(seconds)
             self._cluster.send_signal(node, signal.SIGCONT)
 
     async def freeze_past_call_timeout(self) -> None:
-        await self.freeze(12)
+        await self.freeze(seconds=12)
 
-    async def wipe(self) -> None:
-        async with self._fault("empty data folder") as node:
+    async def wipe(self, moving: int | None = None) -> None:
+        async with self._fault_on("empty data folder", moving) as node:
             await self._cluster.stop([node])
             await self._restart_from(node, None)
 
     async def roll_back(self) -> None:
-        async with self._fault("old copy of the data folder") as node:
+        async with self.fault("old copy of the data folder") as node:
             copy = await self._copy(node)
             await asyncio.sleep(3)
             await self._cluster.stop([node])
             await self._restart_from(node, copy)
 
     async def flip_in_log(self) -> None:
-        async with self._fault("a bit flipped in the log") as node:
+        async with self.fault("a bit flipped in the log") as node:
             await self._damage(node, "log/*.log")
 
     async def flip_in_rows(self) -> None:
         """The damage may lie unread until the audit, so no other disk may be lost after this one."""
-        async with self._fault("bits flipped in the rows") as node:
+        async with self.fault("bits flipped in the rows") as node:
             await self._damage(node, "stores/*/rows/*.sst")
             self._cluster.supervise(node)
 
@@ -77,22 +96,22 @@ class NodeFaults:
         if not any(flipped):
             raise RuntimeError(f"node {node} has nothing to damage in {pattern}")
 
-    async def isolate(self) -> None:
+    async def isolate(self, moving: int | None = None) -> None:
         """The node still hears clients and reaches the providers, so it can do harm if it thinks that it leads."""
-        async with self._fault("cut off") as node:
+        async with self._fault_on("cut off", moving) as node:
             await self._cut_for_a_while(self._links_from(node) + self._links_to(node))
 
     async def mute(self) -> None:
-        async with self._fault("cut off, outward only") as node:
+        async with self.fault("cut off, outward only") as node:
             await self._cut_for_a_while(self._links_from(node))
 
     async def deafen(self) -> None:
-        async with self._fault("cut off, inward only") as node:
+        async with self.fault("cut off, inward only") as node:
             await self._cut_for_a_while(self._links_to(node))
 
     async def cut_one_link(self) -> None:
-        async with self._fault("one link cut") as node:
-            other = (node + 1) % len(self._all)
+        async with self.fault("one link cut", moves_leaders=True) as node:
+            other = (node + 1) % len(self._cluster.members)
             await self._cut_for_a_while([(node, other), (other, node)])
 
     async def wipe_a_witness(self) -> None:
@@ -103,8 +122,8 @@ class NodeFaults:
 
     async def _lose_a_witness(self, name: str, keep_copy: bool) -> None:
         """Two nodes accept orders alone. One crashes, and the other forgets and meets the node that never heard."""
-        async with self._fault(f"{name}, one node behind and one dead", leaves_majority=False) as behind:
-            forgetful, dead = self._dice.sample([(behind + step) % len(self._all) for step in (1, 2)], 2)
+        async with self.fault(f"{name}, one node behind and one dead", leaves_majority=False) as behind:
+            forgetful, dead = self._dice.sample([(behind + step) % len(self._cluster.members) for step in (1, 2)], 2)
             copy = await self._copy(forgetful) if keep_copy else None
             self._cluster.cut(self._links_from(behind) + self._links_to(behind))
             await asyncio.sleep(4)
@@ -112,19 +131,52 @@ class NodeFaults:
             self._cluster.cut([], reset=True)
             await self._restart_from(forgetful, copy)
             await asyncio.sleep(7)
+            await self._expect_waiting(forgetful, dead)
             self._cluster.start(dead)
 
+    async def _expect_waiting(self, node: int, peer: int) -> None:
+        view = await self._client.ask("/v1/cluster", through=node)
+        replicas = view["nodes"][node]["replicas"] if view else []
+        held = replicas and all(peer in replica["waiting_for"] and not replica["ready"] for replica in replicas)
+        self._recorder.add(Probe("D9", bool(held), f"node {node} should wait for node {peer}: {replicas}"))
+
+    def _fault_on(
+        self, name: str, moving: int | None, leaves_majority: bool = True
+    ) -> contextlib.AbstractAsyncContextManager[int]:
+        """Strikes at once the node whose replicas are `moving`, or else any node after a pause."""
+        if moving is None:
+            return self.fault(name, leaves_majority=leaves_majority)
+        return self.fault(f"{name}, in mid-move", [moving], leaves_majority, moves_leaders=True)
+
     @contextlib.asynccontextmanager
-    async def _fault(self, name: str, leaves_majority: bool = True) -> AsyncIterator[int]:
-        await asyncio.sleep(self._dice.uniform(1, 2))
-        node, start = self._dice.choice(self._all), time.time()
-        yield node
+    async def fault(
+        self,
+        name: str,
+        victims: Sequence[int] | None = None,
+        leaves_majority: bool = True,
+        moves_leaders: bool = False,
+        planned: str | None = None,
+    ) -> AsyncIterator[int]:
+        """Draws a victim unless some are named. No shard counts as spared if other nodes may lose leaders too."""
+        if not victims:
+            await asyncio.sleep(self._dice.uniform(1, 2))
+        # With no majority left, only named victims say which shards are spared.
+        isolated = victims or (victims is None and leaves_majority)
+        victims = [self._dice.choice(self._cluster.members)] if victims is None else victims
+        topology = await self._client.ask("/v1/topology") if isolated and not moves_leaders else None
+        spared = [
+            shard["shard"]
+            for shard in (topology["shards"] if topology else [])
+            if shard["nodes"][0] not in victims and len(set(shard["nodes"]) - set(victims)) >= 2
+        ]
+        start = time.time()
+        yield victims[0] if victims else -1
         trouble = await self._cluster.await_ready()
         await asyncio.sleep(1)
-        self._recorder.add(Fault(name, start, time.time(), True, leaves_majority, f"node {node}"))
-        self._recorder.add(Probe("D1", not trouble, f"after '{name}' on node {node} at {start:.3f}: {trouble}"))
+        self._recorder.add(Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned))
+        self._recorder.add(Probe("D1", not trouble, f"after '{name}' on {victims} at {start:.3f}: {trouble}"))
         if trouble:
-            raise RuntimeError(f"the cluster did not recover from '{name}' on node {node}: {trouble}")
+            raise RuntimeError(f"the cluster did not recover from '{name}' on {victims}: {trouble}")
 
     async def _bounce(self, node: int, number: int) -> None:
         start = time.monotonic()
@@ -155,10 +207,10 @@ class NodeFaults:
         self._cluster.cut([], reset=self._dice.random() < 0.5)
 
     def _links_from(self, node: int) -> list[tuple[int, int]]:
-        return [(node, other) for other in self._all if other != node]
+        return [(node, other) for other in self._cluster.members if other != node]
 
     def _links_to(self, node: int) -> list[tuple[int, int]]:
-        return [(other, node) for other in self._all if other != node]
+        return [(other, node) for other in self._cluster.members if other != node]
 
 
 def _flip(path: Path, share: float) -> bool:

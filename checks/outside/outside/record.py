@@ -2,7 +2,7 @@
 
 import json
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
@@ -57,7 +57,7 @@ class View(NamedTuple):
 class Call(NamedTuple):
     """One request and its answer. `status` is 0 if none came."""
 
-    kind: str  # place, read, wait, foreign, list, audit, replay, cancel or replay_all
+    kind: str  # place, read, wait, foreign, forbidden, list, audit, replay, cancel or replay_all
     node: int
     start: float
     end: float
@@ -80,7 +80,9 @@ class Fault(NamedTuple):
     end: float
     on_nodes: bool
     leaves_majority: bool = True
-    note: str = ""
+    victims: Sequence[int] = ()
+    spared: Sequence[int] = ()  # shards that kept their majority and were led by no victim
+    planned: str | None = None  # "move" or "restart", in which no order may fail
 
 
 class Probe(NamedTuple):

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from .judge import judge
 from .judge.evidence import Evidence, group
-from .judge.service import stalls
+from .judge.service import accept_p99_s, stalls, waits
 from .judge.verdicts import PROMISES, Verdicts
 from .record import Record
 
@@ -15,7 +15,7 @@ class Outcome(NamedTuple):
     scenario: str
     verdicts: Verdicts
     counts: dict[str, int]
-    stalls_s: list[tuple[str, float]]
+    timings: list[tuple[str, float, float, float | None]]  # a fault, its stall, its wait and a move's p99
 
 
 def outcome_of(folder: Path) -> Outcome:
@@ -35,15 +35,24 @@ def outcome_of(folder: Path) -> Outcome:
         "Of those, faulted": sum(entry.fault is not None for entry in evidence.record.ledger),
         "Node faults": len(evidence.node_faults),
     }
-    return Outcome(folder.name, verdicts, counts, [(fault.name, stall_s) for fault, stall_s in stalls(evidence)])
+    timings = [
+        (fault.name, stall_s, wait_s, accept_p99_s(evidence, fault) if fault.planned == "move" else None)
+        for (fault, stall_s), (_, wait_s) in zip(stalls(evidence), waits(evidence), strict=True)
+    ]
+    return Outcome(folder.name, verdicts, counts, timings)
 
 
 def print_report(outcomes: list[Outcome]) -> None:
     _table(["Scenario", *outcomes[0].counts], [[outcome.scenario, *outcome.counts.values()] for outcome in outcomes])
-    by_fault = group((stall for outcome in outcomes for stall in outcome.stalls_s), lambda stall: stall[0])
-    rows = [[name, ", ".join(f"{seconds:.1f}" for _, seconds in by_fault[name])] for name in sorted(by_fault)]
-    _table(["Node fault", "Longest stall of a shard's accepts, each time (s)"], rows)
+    by_fault = group((timing for outcome in outcomes for timing in outcome.timings), lambda timing: timing[0])
+    rows = [_timing_row(name, by_fault[name]) for name in sorted(by_fault)]
+    _table(["Node fault, each time", "Longest stall (s)", "Longest wait (s)", "Accepts' p99 (s)"], rows)
     _table(["", "Promise", "Evidence", "Verdict"], [_promise_row(promise, outcomes) for promise in PROMISES])
+
+
+def _timing_row(name: str, timings: list[tuple]) -> list[object]:
+    columns = list(zip(*timings, strict=True))[1:]
+    return [name, *(", ".join(f"{seconds:.2f}" for seconds in column if seconds is not None) for column in columns)]
 
 
 def _promise_row(promise: str, outcomes: list[Outcome]) -> list[object]:

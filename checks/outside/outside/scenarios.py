@@ -4,7 +4,9 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable
 
+from .cluster import Cluster
 from .mistakes import make_mistakes
+from .moves import REPAIR_AFTER_S
 from .record import Fault, Probe
 from .shoppers import JINXED_TOKEN
 from .trial import RATE, Scenario, Trial
@@ -45,7 +47,41 @@ async def _everything(trial: Trial) -> None:
     await _be_unreliable(trial)
     stops = nodes.kill, nodes.terminate, nodes.kill_all, nodes.freeze_past_call_timeout, nodes.isolate
     await _shuffled(trial, *stops, nodes.wipe, nodes.roll_back, nodes.flip_in_log)
+    await trial.moves.drain_with(nodes.isolate)
     await nodes.flip_in_rows()
+
+
+async def _elastic(trial: Trial) -> None:
+    """From three nodes to six, through faults in mid-move, and back to three of which none is a founder."""
+    nodes, moves = trial.nodes, trial.moves
+    await trial.providers.put("settings", {"key_lifetime_s": 1})
+    await moves.refuse_the_unsafe()
+    await nodes.rolling_restart()
+    await moves.grow(3)
+    await moves.change_of_mind()
+    mishaps = trial.dice.sample((nodes.kill, nodes.kill_all, nodes.freeze, nodes.wipe), 4)
+    for move, mishap in zip((moves.drain_with, moves.join_with) * 2, mishaps, strict=True):
+        await move(mishap)
+    await moves.shrink(sorted(trial.cluster.members)[:3])
+    await nodes.kill_all()
+
+
+async def _zones(trial: Trial) -> None:
+    moves = trial.moves
+    await _be_unreliable(trial)
+    await moves.await_rest()
+    await _shuffled(trial, moves.lose_a_zone, moves.lose_the_directory, moves.destroy, moves.destroy_and_crash)
+
+
+async def _split(trial: Trial) -> None:
+    nodes = trial.nodes
+    await _be_unreliable(trial)
+    await _shuffled(trial, nodes.kill, nodes.kill_all, nodes.freeze, nodes.wipe, nodes.starve)
+
+
+async def _split_the_services(cluster: Cluster) -> None:
+    """Every step of an order is then on other nodes than the step before."""
+    await cluster.found_again(lambda _: ["--service-nodes=intake=0+1+2,payment=3+4+5,stock=0+1+2,shipping=3+4+5"])
 
 
 async def _providers(trial: Trial) -> None:
@@ -116,8 +152,17 @@ LANES = (
         Scenario("outage", _outage, meddling=False, backlog_limit=6000, budget_s=25, skew=0.5, linger_s=35),
     ),
     (
-        Scenario("partitions", _partitions, proxied=True),
+        Scenario("partitions", _partitions, prepare=Cluster.route_through_proxy),
         Scenario("poison", _poison, budget_s=12, key_window_s=30, poison_customer="c3", linger_s=8),
-        Scenario("five-nodes", _everything, nodes=5, proxied=True, budget_s=8, backlog_limit=5000),
+        Scenario(
+            "five-nodes", _everything, nodes=5, prepare=Cluster.route_through_proxy, budget_s=8, backlog_limit=5000
+        ),
+    ),
+    (
+        Scenario("elastic", _elastic, repair_after_s=REPAIR_AFTER_S),
+        Scenario(
+            "zones", _zones, nodes=6, prepare=Cluster.divide_into_zones, repair_after_s=REPAIR_AFTER_S, budget_s=8
+        ),
+        Scenario("split", _split, nodes=6, prepare=_split_the_services, budget_s=8),
     ),
 )

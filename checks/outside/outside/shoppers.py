@@ -84,6 +84,7 @@ class Shoppers:
             await self._client.walk(view.customer, limit=dice.choice((1, 2, 7)), pages=6)
         elif habit < 0.18:
             await self._client.read(f"{view.customer}0", view.id, kind="foreign")
+            await self._client.read_as(f"{view.customer}0", view)
         elif habit < 0.30:
             await self._follow(view)
         else:

@@ -11,6 +11,7 @@ from pathlib import Path
 from .client import Client
 from .cluster import Cluster
 from .meddler import meddle
+from .moves import Moves
 from .node_faults import NodeFaults
 from .providers import Providers
 from .record import Fault, Probe, Recorder, Setup, Stock
@@ -27,7 +28,8 @@ class Scenario:
     name: str
     script: Callable[["Trial"], Awaitable[None]]
     nodes: int = 3
-    proxied: bool = False
+    prepare: Callable[[Cluster], Awaitable[None]] | None = None
+    repair_after_s: int = 60
     meddling: bool = True
     backlog_limit: int = 5_000_000
     budget_s: int = 900
@@ -38,7 +40,7 @@ class Scenario:
 
     def options(self) -> list[str]:
         options = [f"--backlog-limit={self.backlog_limit}", f"--retry-budget={self.budget_s}s"]
-        options.append(f"--key-window={self.key_window_s}s")
+        options += [f"--key-window={self.key_window_s}s", f"--repair-after={self.repair_after_s}s"]
         return options + ([f"--drill-poison-customer={self.poison_customer}"] if self.poison_customer else [])
 
 
@@ -49,9 +51,10 @@ class Trial:
         self.cluster = cluster
         self.recorder = recorder
         self.dice = random.Random(f"{seed}/script")
-        self.nodes = NodeFaults(cluster, recorder, random.Random(f"{seed}/nodes"))
         self.providers = Providers(cluster.info["payment_url"], cluster.info["warehouse_url"])
         self.client = Client(cluster, recorder, random.Random(f"{seed}/client"))
+        self.nodes = NodeFaults(cluster, self.client, recorder, random.Random(f"{seed}/nodes"))
+        self.moves = Moves(cluster, self.client, self.nodes, recorder, random.Random(f"{seed}/moves"))
         self._scenario = scenario
         self._seed = seed
         self._shoppers = Shoppers(self.client, recorder, seed, scenario.skew, scenario.linger_s)
@@ -71,6 +74,7 @@ class Trial:
             await asyncio.sleep(RAMP_S + 3)
             try:
                 await self._scenario.script(self)
+                await self.moves.await_rest()
             except RuntimeError as error:
                 self.recorder.add(Probe("D1", False, f"the script stopped early: {error}"))
             await self.providers.put("faults", [])
@@ -123,10 +127,10 @@ class Trial:
             self.recorder.add(Stock(sku, units, (await self.providers.warehouse.get(f"stock/{sku}"))["units"]))
         await self.providers.payment.save_ledger(folder / "payment.jsonl")
         await self.providers.warehouse.save_ledger(folder / "warehouse.jsonl")
-        secrets = {"a payment token": "tok_"} | {
-            key: self.cluster.info[key] for key in ("storefront_key", "operator_key")
+        secrets = {"a payment token": "tok_", "a customer's token": "eyJhbGci"} | {
+            key: self.cluster.info[key] for key in ("storefront_key", "operator_key", "token_key", "cluster_secret")
         }
-        for log in map(self.cluster.log, range(self.cluster.size)):
+        for log in map(self.cluster.log, range(len(self.cluster.nodes))):
             text = log.read_text(errors="replace")
             for name, secret in secrets.items():
                 self.recorder.add(Probe("D6", secret not in text, f"{log} holds {name}"))
@@ -137,8 +141,8 @@ async def conduct(scenario: Scenario, folder: Path, port: int, seed: int) -> Non
     with contextlib.closing(Recorder(folder)) as recorder:
         await cluster.up(*scenario.options())
         try:
-            if scenario.proxied:
-                await cluster.route_through_proxy()
+            if scenario.prepare:
+                await scenario.prepare(cluster)
             await Trial(scenario, cluster, recorder, f"{seed}/{scenario.name}").run(folder)
         finally:
             await cluster.down()

@@ -23,6 +23,7 @@ SILENCE = Reply(0, {}, b"")
 
 class Server:
     def __init__(self, url: str) -> None:
+        self.url = url
         self._address = urlsplit(url)
         self._idle: list[Connection] = []
         self.open_requests = 0

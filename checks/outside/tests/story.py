@@ -36,6 +36,10 @@ def read(at: float, order: str, **changes: object) -> Call:
     return call("read", at, view(order, **changes), order=order)
 
 
+def unavailable(at: float, **changes: object) -> Call:
+    return call("place", at, intent=3, status=503, code="unavailable", **changes)
+
+
 def entry(order: str, operation: str, at: float, **changes: object) -> Entry:
     body = intent(ORDERS.index(order) if order in ORDERS else 0).body
     contents = body | {"customer": "ada", "amount": 5, "lines": [{"sku": "TEAPOT", "quantity": 1}]}

@@ -6,7 +6,7 @@ from outside.judge import judge
 from outside.judge.evidence import Evidence
 from outside.record import Call, Entry, Fault, Record, Stock
 
-from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
+from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, unavailable, view
 
 WAITING = {"version": 3, "hold": "none", "reason": "payment_unavailable"}
 SECOND_ID = view("good")._replace(id="twin")
@@ -59,6 +59,14 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault]]] = [
     ("P22", "a healthy order", [Fault("poison", 10, 12, False)]),
     ("P23", "a shard stalled", [Fault("SIGKILL", 2, 9, True)]),
     ("P23", "many calls", [entry("good", "lookup", 2, executed=False)] * 21),
+    ("P7", "shown to the holder", [call("forbidden", 1.7, view("good"), order="good")]),
+    ("D7", "refused under", [call("place", 10.5, intent=3, status=503, code="backlog_full")]),
+    ("D10", "a shard kept", [Fault("SIGKILL", 4, 6.9, True, victims=[1]), unavailable(4.1)]),
+    ("D10", "a cut-off node", [Fault("cut off", 4, 6, True, victims=[0]), unavailable(4.1, end=7)]),
+    ("D11", "'SIGKILL' reached", [Fault("SIGKILL", 4, 5, True, victims=[1], spared=[0]), unavailable(4.1)]),
+    ("D12", "an order failed", [Fault("drain", 4, 5, True, planned="move"), unavailable(4.1), unavailable(4.2)]),
+    ("D12", "an order failed", [Fault("roll", 4, 5, True, planned="restart"), unavailable(4.1), unavailable(4.2)]),
+    ("D13", "slow accepts", [Fault("drain", 4, 5, True, planned="move"), unavailable(4.1, end=4.4)]),
     ("D2", "two states", [read(1.1, "good", hold="none")]),
     ("D3", "ended early", [call("wait", 11.1, view("slow"), order="slow", after_version=1, wait_s=2)]),
     ("D3", "went on", [call("wait", 17, view("slow"), order="slow", after_version=1, wait_s=9, end=26)]),

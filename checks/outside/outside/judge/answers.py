@@ -12,6 +12,7 @@ REFUSALS = ("backlog_full", "storage_full")
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "foreign": {(404, "not_found")},
+    "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
     "cancel": {(202, None), (409, "not_stuck")},
@@ -76,7 +77,9 @@ def lists_are_whole(evidence: Evidence, verdicts: Verdicts) -> None:
     for pages in group(answered, lambda call: call.walk).values():
         _check_walk(evidence, verdicts, pages, audits.get(pages[0].customer, []))
     for call in evidence.record.calls:
-        if call.views or call.kind == "foreign":
+        if call.kind == "forbidden":
+            verdicts.expect("P7", not call.views, "shown to the holder of another customer's token", call)
+        elif call.views or call.kind == "foreign":
             own = all(view.customer == call.customer and call.order in (None, view.id) for view in call.views)
             verdicts.expect("P7", own, "shown another order than the one asked for, or another customer's", call)
 

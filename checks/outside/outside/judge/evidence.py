@@ -1,6 +1,8 @@
 """The record, indexed by order."""
 
 import math
+import zlib
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
@@ -78,6 +80,13 @@ class Evidence:
 
     def periods(self, name: str) -> list[Fault]:
         return [fault for fault in self.record.faults if fault.name == name]
+
+    def shard_of(self, customer: str) -> int:
+        ends = self.record.setup.shard_ends
+        return bisect_left(ends, zlib.crc32(customer.encode()) % (ends[-1] + 1))
+
+    def placed_during(self, fault: Fault) -> list[Call]:
+        return [call for call in self.calls["place"] if fault.start < call.start < fault.end]
 
     def asked(self, verb: str, order: Order) -> float:
         """When an operator first sent a request that could replay, or cancel, this order."""

@@ -33,7 +33,14 @@ PROMISES = {
     "D3": "A wait ends at a change or when its time is up",
     "D4": "A key that may have executed is never sent again",
     "D5": "Every answer is a documented one, and mistakes are named",
-    "D6": "No token or API key reaches a node's log",
+    "D6": "No token, key or secret reaches a node's log",
+    "D7": "A shard refuses orders only at its share of the limit",
+    "D8": "Joins, drains and repairs end with three copies, spread evenly and over zones",
+    "D9": "A node that may have forgotten waits, and says for whom",
+    "D10": "A failed node's customers wait for under 2 s",
+    "D11": "Other customers notice nothing, also with the directory down",
+    "D12": "No order fails twice in a planned move or a rolling restart",
+    "D13": "While replicas move, 99% of accepts take under 250 ms",
     "C1": "The check's own client kept up, so its times can be trusted",
 }
 STORIES_KEPT = 5
