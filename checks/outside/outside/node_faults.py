@@ -16,6 +16,7 @@ from .record import Fault, Probe, Recorder
 
 DOWN_S = 5
 EXIT_LIMIT_S = 8
+ROWS = "stores/*/rows/*.sst"
 
 
 class NodeFaults:
@@ -84,9 +85,17 @@ class NodeFaults:
 
     async def flip_in_rows(self) -> None:
         """The damage may lie unread until the audit, so no other disk may be lost after this one."""
-        async with self.fault("bits flipped in the rows") as node:
-            await self._damage(node, "stores/*/rows/*.sst")
+        async with self.fault("bits flipped in the rows", [await self.await_checkpoints()]) as node:
+            await self._damage(node, ROWS)
             self._cluster.supervise(node)
+
+    async def await_checkpoints(self) -> int:
+        """Returns a node with rows on disk. At this load a store writes them only after running for 40 to 60 s."""
+        for _ in range(70):
+            if nodes := [n for n in self._cluster.members if len(list(self._cluster.data_dir(n).glob(ROWS))) >= 6]:
+                return self._dice.choice(nodes)
+            await asyncio.sleep(1)
+        raise RuntimeError("no node wrote its checkpoints in 70 s")
 
     async def _damage(self, node: int, pattern: str) -> None:
         await self._cluster.stop([node])
