@@ -53,7 +53,11 @@ class Moves:
         node = self._dice.choice(self._cluster.members)
         await self._order("drain", node)
         await mishap(self._dice.choice(await self._in_mid_move()))
-        await self.await_rest()
+        state = (await self.await_rest())["nodes"][node]["state"]
+        self._recorder.add(Probe("D8", state != "active", f"node {node} was draining, and is active again unasked"))
+        if state == "active":
+            await self._order("drain", node)
+            await self.await_rest()
         await self._switch_off([node])
 
     async def change_of_mind(self) -> None:
@@ -121,8 +125,8 @@ class Moves:
                 self._cluster.start(node)
         await self.await_rest()
 
-    async def await_rest(self) -> None:
-        await self._await("rest", "/v1/cluster", lambda view: not any(placement.flaws(view)), placement.flaws)
+    async def await_rest(self) -> Any:
+        return await self._await("rest", "/v1/cluster", lambda view: not any(placement.flaws(view)), placement.flaws)
 
     @contextlib.asynccontextmanager
     async def _planned(self, name: str, victims: Sequence[int] = ()) -> AsyncIterator[None]:
