@@ -34,8 +34,10 @@ final class OrderEndpoints {
             throw Problem.invalid(
                     IdempotencyKey.NAME, "is missing: send a new one with each order, and the same with each retry");
         }
-        PlaceOrder.Builder order =
-                OrderInput.read(call.json()).setCustomer(customer).setIdempotencyKey(key);
+        PlaceOrder.Builder order = OrderInput.read(call.json())
+                .setCustomer(customer)
+                .setIdempotencyKey(key)
+                .setTraceparent(Traceparent.read(call.headers()));
         return ask(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, reply -> {
             HttpResponse accepted = accepted(reply);
             return reply.getRepeated() ? accepted.with("idempotent-replayed", "true") : accepted;

@@ -31,7 +31,7 @@ public final class HttpProvider implements Provider {
 
     @Override
     public void send(Call call, Consumer<Answer> callback) {
-        Headers headers = Headers.of("content-type", JSON, "idempotency-key", call.getKey());
+        Headers headers = traced(call, Headers.of("content-type", JSON, "idempotency-key", call.getKey()));
         exchange(
                 call,
                 HttpRequest.post("/v1/" + call.getOperation(), headers, CallBodies.of(call)),
@@ -41,7 +41,8 @@ public final class HttpProvider implements Provider {
 
     @Override
     public void close(Call call, Consumer<Answer> callback) {
-        HttpRequest lookup = HttpRequest.post("/v1/lookup", Headers.of("content-type", JSON), CallBodies.closing(call));
+        HttpRequest lookup = HttpRequest.post(
+                "/v1/lookup", traced(call, Headers.of("content-type", JSON)), CallBodies.closing(call));
         exchange(call, lookup, body -> Verdicts.find(body, call.getKey()), callback);
     }
 
@@ -62,6 +63,10 @@ public final class HttpProvider implements Provider {
             }
             callback.accept(answer);
         });
+    }
+
+    private static Headers traced(Call call, Headers headers) {
+        return call.getTraceparent().isEmpty() ? headers : headers.with("traceparent", call.getTraceparent());
     }
 
     private static Answer answer(HttpRequest request, HttpClient.Result result, Function<byte[], Answer> reader) {

@@ -25,20 +25,24 @@ final class StoredOrder {
 
     private final Transaction tx;
     private final OrderRef ref;
+    /** The row drops it on becoming final, but the event that says so still carries it. */
+    private final String traceparent;
+
     private OrderRow row;
 
     private StoredOrder(Transaction tx, OrderRef ref, OrderRow row) {
         this.tx = tx;
         this.ref = ref;
+        this.traceparent = row.getOpen().getTraceparent();
         this.row = row;
     }
 
-    static StoredOrder create(Transaction tx, OrderRef ref, Basket basket, ByteString keyRow) {
+    static StoredOrder create(Transaction tx, OrderRef ref, Basket basket, ByteString keyRow, String traceparent) {
         OrderRow.Builder row = OrderRow.newBuilder()
                 .setBasket(basket.toByteString())
                 .setVersion(1)
                 .setStampAheadMillis(Stamps.millis(ref.stamp()) - tx.wallMillis())
-                .setOpen(OrderRow.Open.newBuilder().setKey(keyRow));
+                .setOpen(OrderRow.Open.newBuilder().setKey(keyRow).setTraceparent(traceparent));
         Attempts.restart(tx, row);
         StoredOrder order = new StoredOrder(tx, ref, row.build());
         ORDERS.insert(tx, ref.key(), order.row);
@@ -107,7 +111,7 @@ final class StoredOrder {
     }
 
     void publish(Event.Builder event) {
-        new OrderWork(tx, ref, row.getReplays()).publish(event);
+        new OrderWork(tx, ref, row.getReplays(), traceparent).publish(event);
     }
 
     void awaitChange() {

@@ -47,7 +47,7 @@ final class Storefront {
         }
         OrderRef ref = OrderRef.of(request.getCustomer(), Backlogs.countAccepted(tx));
         ClientKeys.open(tx, key, ref.stamp());
-        StoredOrder order = StoredOrder.create(tx, ref, request.getBasket(), key.row());
+        StoredOrder order = StoredOrder.create(tx, ref, request.getBasket(), key.row(), request.getTraceparent());
         Order view = order.view(request.getBasket());
         order.publish(Event.newBuilder()
                 .setOrderPlaced(OrderPlaced.newBuilder()

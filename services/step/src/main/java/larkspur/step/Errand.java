@@ -195,7 +195,7 @@ public final class Errand {
 
     /** This errand, speaking for a replay other than the one in which its call began. */
     private Errand inReplay(int replay) {
-        return new Errand(rules, new OrderWork(work.tx(), work.order(), replay));
+        return new Errand(rules, new OrderWork(work.tx(), work.order(), replay, work.traceparent()));
     }
 
     private void announceUndone() {
@@ -223,6 +223,7 @@ public final class Errand {
                         .setSubject(work.order().key())
                         .setReplay(work.replay())
                         .setReference(work.order().id())
+                        .setTraceparent(work.traceparent())
                         .setRequest(request.toByteString())
                         .build());
     }

@@ -167,6 +167,6 @@ public final class StepService implements Caller {
     }
 
     private static OrderWork work(Transaction tx, Call call) {
-        return new OrderWork(tx, new OrderRef(call.getSubject()), call.getReplay());
+        return new OrderWork(tx, new OrderRef(call.getSubject()), call.getReplay(), call.getTraceparent());
     }
 }
