@@ -25,6 +25,7 @@
     <module>examples/loyalty</module>
     <module>providers</module>
     <module>api</module>
+    <module>archive</module>
     <module>pages</module>
     <module>node</module>
     <module>simulators</module>

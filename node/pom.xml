@@ -26,6 +26,11 @@
     </dependency>
     <dependency>
       <groupId>larkspur</groupId>
+      <artifactId>archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
       <artifactId>pages</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -102,6 +102,8 @@ final class Problem extends RuntimeException {
                         409,
                         "not_dismissible",
                         "Only a final order's refused capture, void or release can be dismissed.");
+            case ARCHIVE_UNAVAILABLE ->
+                unavailable("The answer needs the archive of older orders, which can't be read now. Ask again later.");
             case BAD_CURSOR -> badCursor();
             case UNRECOGNIZED -> unavailable("A newer node gave an answer that this one can't read.");
         };

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,6 +69,21 @@ final class UpCommand implements Callable<Integer> {
             description = "Until a silent node is replaced. Default: 60s.")
     private @Nullable String repairAfter;
 
+    @Option(names = "--archive", paramLabel = "DIR", description = "A folder for finished orders. Default: none.")
+    private @Nullable Path archive;
+
+    @Option(
+            names = "--archive-after",
+            paramLabel = "TIME",
+            description = "Until a finished order goes there. Default: 168h.")
+    private @Nullable String archiveAfter;
+
+    @Option(
+            names = "--disk-limit",
+            paramLabel = "SIZE",
+            description = "Of each node's data, such as 2GiB. Default: none.")
+    private @Nullable String diskLimit;
+
     @Option(
             names = DRILL,
             paramLabel = "CUSTOMER",
@@ -81,6 +97,9 @@ final class UpCommand implements Callable<Integer> {
         try (var _ = PidFile.hold(dir.resolve("up.lock"))) {
             Optional<ClusterFile> stored = ClusterFile.read(dir);
             LocalCluster cluster = cluster(stored);
+            if (archive != null) {
+                Files.createDirectories(archive);
+            }
             PrintWriter out = spec.commandLine().getOut();
             List<Member> started = new ArrayList<>(cluster.up(out));
             if (nodes != null && stored.isPresent()) {
@@ -143,8 +162,16 @@ final class UpCommand implements Callable<Integer> {
         Map<String, String> options = new HashMap<>(stored);
         options.compute("--backlog-limit", (_, old) -> backlogLimit == null ? old : backlogLimit);
         options.compute("--retry-budget", (_, old) -> retryBudget == null ? old : retryBudget);
+        if (archive != null && archive.toString().matches("\\w+:/.*")) {
+            throw new IllegalArgumentException("--archive must be a folder here. Only `larkspur node` takes a bucket");
+        }
         options.compute("--key-window", (_, old) -> keyWindow == null ? old : keyWindow);
         options.compute("--repair-after", (_, old) -> repairAfter == null ? old : repairAfter);
+        options.compute(
+                "--archive",
+                (_, old) -> archive == null ? old : archive.toAbsolutePath().toString());
+        options.compute("--archive-after", (_, old) -> archiveAfter == null ? old : archiveAfter);
+        options.compute("--disk-limit", (_, old) -> diskLimit == null ? old : diskLimit);
         options.compute(DRILL, (_, _) -> poisonCustomer);
         return options;
     }

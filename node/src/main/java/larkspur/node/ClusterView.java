@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Topology;
 import larkspur.api.v1.NodeReport;
+import larkspur.archive.Archive;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
 import larkspur.intake.Intake;
@@ -26,6 +27,7 @@ record ClusterView(
         Placement placement,
         Saga saga,
         Requests<Request, Reply> intake,
+        Archive archive,
         Reports reports)
         implements Cluster {
 
@@ -48,7 +50,7 @@ record ClusterView(
                 shard,
                 request,
                 wait,
-                reply -> callback.accept(new Answered(reply)),
+                reply -> archive.complete(shard, request, wait, reply, whole -> callback.accept(new Answered(whole))),
                 failure -> callback.accept(
                         switch (failure) {
                             case OVERLOADED -> Undecided.OVERLOADED;

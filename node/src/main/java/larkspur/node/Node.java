@@ -2,18 +2,24 @@ package larkspur.node;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import larkspur.api.Cluster;
+import larkspur.archive.Archive;
 import larkspur.directory.Directory;
 import larkspur.directory.Resident;
 import larkspur.directory.v1.Seat;
 import larkspur.intake.Intake;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
+import larkspur.platform.Network.Topic;
 import larkspur.providers.HttpProvider;
 import larkspur.replication.Stores;
 import larkspur.rules.Caller;
 import larkspur.saga.Participant;
 import larkspur.saga.Provider;
+import larkspur.saga.Requests;
 import larkspur.saga.Saga;
 import larkspur.saga.Surroundings;
 import larkspur.saga.gate.AdaptiveGate;
@@ -24,7 +30,7 @@ import larkspur.stock.Stock;
 import larkspur.transport.HttpClient;
 
 /** Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does. */
-public record Node(Cluster cluster, Directory directory) {
+public record Node(Cluster cluster, Directory directory, Archive archive) {
 
     /** Opens the node's stores and sets to work. Call it on the loop. */
     public static Node start(
@@ -34,7 +40,8 @@ public record Node(Cluster cluster, Directory directory) {
             Disk disk,
             List<HttpClient> paymentRegions,
             List<HttpClient> warehouseRegions,
-            Strain strain) {
+            Strain strain,
+            Optional<Archive.Setup> archiveSetup) {
         ClusterSettings settings = own.cluster();
         Provider paymentProvider = new HttpProvider(paymentRegions, settings.callTimeout());
         Provider warehouse = new HttpProvider(warehouseRegions, settings.callTimeout());
@@ -58,7 +65,8 @@ public record Node(Cluster cluster, Directory directory) {
             throw new DeclaredGone(own.id());
         }
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
-        DiskWatch disks = new DiskWatch(world, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
+        DiskWatch disks = new DiskWatch(
+                world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
         Intake intake = new Intake(
                 settings.backlogLimit(),
                 settings.shards(),
@@ -77,15 +85,17 @@ public record Node(Cluster cluster, Directory directory) {
 
         Saga saga = new Saga(world, stores, placement, participants);
         Reports reports = new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate));
+        Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded());
+        DiskWatch filling = new DiskWatch(
+                world, Topic.DISK_FILLING, settings.shards(), placement::nodesOfShard, strain.diskFilling());
+        Archive archive = new Archive(
+                world.loop(),
+                world.random(),
+                new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling),
+                archiveSetup);
         Cluster cluster = new ClusterView(
-                own.id(),
-                directory,
-                new Topologies(directory.atlas()),
-                placement,
-                saga,
-                saga.requestsTo(intake, strain.overloaded()),
-                reports);
+                own.id(), directory, new Topologies(directory.atlas()), placement, saga, requests, archive, reports);
         directory.start(saga::lead);
-        return new Node(cluster, directory);
+        return new Node(cluster, directory, archive);
     }
 }

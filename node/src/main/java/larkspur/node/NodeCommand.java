@@ -8,15 +8,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import larkspur.api.Keys;
+import larkspur.archive.Archive;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Welcome;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -218,12 +221,17 @@ public final class NodeCommand implements Callable<Integer> {
     @Nullable
     String poisonCustomer;
 
+    @Mixin
+    ArchiveOptions archiveOptions;
+
     @Override
     public Integer call() throws Exception {
+        Optional<Archive.Setup> archive = checked(() -> archiveOptions.setup(dataDir));
+        OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
         if (join.isEmpty()) {
             NodeSettings settings = settings();
             NodeProcess.claimDataDir(settings);
-            NodeProcess.run(settings, News.getDefaultInstance());
+            NodeProcess.run(settings, News.getDefaultInstance(), archive, diskLimitBytes);
         } else {
             Applicant applicant = checked(this::applicant);
             Welcome welcome = applicant.enter();
@@ -231,7 +239,7 @@ public final class NodeCommand implements Callable<Integer> {
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
             NodeProcess.claimDataDir(settings);
             applicant.remember(welcome);
-            NodeProcess.run(settings, welcome.getMap());
+            NodeProcess.run(settings, welcome.getMap(), archive, diskLimitBytes);
         }
         return 0;
     }
@@ -260,6 +268,7 @@ public final class NodeCommand implements Callable<Integer> {
                     keyWindow,
                     callTimeout,
                     repairAfter);
+            archiveOptions.check(dataDir);
             int number = needed("--id", id);
             return settings(number, NodeSettings.founder(cluster, number, zone()), cluster);
         });

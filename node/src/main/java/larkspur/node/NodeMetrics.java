@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import larkspur.api.Cluster;
 import larkspur.api.v1.NodeReport;
+import larkspur.archive.Archive;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Causes;
@@ -57,6 +58,16 @@ final class NodeMetrics {
         new JvmMemoryMetrics().bindTo(registry);
         new ProcessorMetrics().bindTo(registry);
         sample();
+    }
+
+    static void show(Archive archive, MeterRegistry registry) {
+        registry.gauge("larkspur.archive.usable", archive, it -> it.status().usable() ? 1 : 0);
+        registry.more().counter("larkspur.archive.orders", Tags.empty(), archive, it ->
+                (double) it.status().archived());
+        registry.more().counter("larkspur.archive.failures", Tags.of("of", "write"), archive, it ->
+                (double) it.status().failedWrites());
+        registry.more().counter("larkspur.archive.failures", Tags.of("of", "read"), archive, it ->
+                (double) it.status().failedReads());
     }
 
     private void sample() {

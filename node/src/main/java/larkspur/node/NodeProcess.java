@@ -2,7 +2,6 @@ package larkspur.node;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -10,11 +9,14 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
+import larkspur.archive.Archive;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
@@ -39,9 +41,6 @@ final class NodeProcess {
     /** Lets requests that were forwarded during the hand-over get their answers. */
     private static final Duration LAST_ANSWERS = Duration.ofMillis(200);
 
-    /** For open orders, the log and compaction. A small disk keeps a quarter. */
-    private static final long DISK_RESERVE_BYTES = 1L << 30;
-
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
     private NodeProcess() {}
@@ -58,7 +57,8 @@ final class NodeProcess {
      *
      * @param map one that another node has given it, which it uses unless its own is later
      */
-    static void run(NodeSettings settings, News map) throws InterruptedException {
+    static void run(NodeSettings settings, News map, Optional<Archive.Setup> archive, OptionalLong diskLimitBytes)
+            throws InterruptedException {
         NettyLoop loop = new NettyLoop("loop", new Pace());
         PeerNetwork network = new PeerNetwork(
                 loop,
@@ -68,15 +68,23 @@ final class NodeProcess {
                 settings.cluster().peers().stream().map(NodeProcess::peer).toList(),
                 settings.cluster().founding().fingerprint(),
                 settings.clusterSecret());
-        Stores stores = loop.call(() -> start(settings, map, loop, network));
+        Stores stores = loop.call(
+                () -> start(settings, map, archive, new DiskRoom(settings.dataDir(), diskLimitBytes), loop, network));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, stores), "stop"));
         LOG.info("Started {}", settings);
         Thread.currentThread().join();
     }
 
-    private static Stores start(NodeSettings settings, News map, NettyLoop loop, PeerNetwork network) {
+    private static Stores start(
+            NodeSettings settings,
+            News map,
+            Optional<Archive.Setup> archive,
+            DiskRoom room,
+            NettyLoop loop,
+            PeerNetwork network) {
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-        DiskStores folder = new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random);
+        DiskStores folder =
+                new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits());
         Stores stores = folder.stores();
         MapFile.save(folder.disk(), map);
         Node node = Node.start(
@@ -86,14 +94,14 @@ final class NodeProcess {
                 folder.disk(),
                 clients(loop, settings.cluster().paymentUrls()),
                 clients(loop, settings.cluster().warehouseUrls()),
-                new Strain(
-                        () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
-                        () -> isShortOfDisk(settings.dataDir().toFile())));
+                new Strain(() -> loop.lagNanos() > OVERLOAD_LAG.toNanos(), room::isShort, room::isFilling),
+                archive);
         List<Seat> seats = node.directory().atlas().seats();
         network.locateOthers(
                 id -> id < seats.size() ? peer(seats.get(id).getProfile().getPeer()) : null);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
+        archive.ifPresent(_ -> NodeMetrics.show(node.archive(), registry));
         HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -119,10 +127,6 @@ final class NodeProcess {
 
     private static InetSocketAddress peer(String address) {
         return Checks.address("--peer", address);
-    }
-
-    private static boolean isShortOfDisk(File folder) {
-        return folder.getUsableSpace() < Math.min(DISK_RESERVE_BYTES, folder.getTotalSpace() / 4);
     }
 
     private static void stop(NettyLoop loop, Stores stores) {

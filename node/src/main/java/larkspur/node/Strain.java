@@ -3,8 +3,9 @@ package larkspur.node;
 import java.util.function.BooleanSupplier;
 
 /**
- * What makes a node turn new orders away. Both are asked on the loop.
+ * What makes a node turn new orders away, or archive sooner. All are asked on the loop.
  *
  * @param shortOfDisk it has little more room than open orders and compaction need to finish
+ * @param diskFilling it will be short unless orders leave
  */
-public record Strain(BooleanSupplier overloaded, BooleanSupplier shortOfDisk) {}
+public record Strain(BooleanSupplier overloaded, BooleanSupplier shortOfDisk, BooleanSupplier diskFilling) {}

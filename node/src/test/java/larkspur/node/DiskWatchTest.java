@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.platform.Network.Topic;
 import larkspur.saga.Surroundings;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
@@ -57,6 +58,7 @@ class DiskWatchTest {
             processes.add(process);
             watches.add(new DiskWatch(
                     world,
+                    Topic.SHORT_OF_DISK,
                     NODES,
                     shard -> Stream.concat(
                                     Stream.of(shard, (shard + 1) % NODES, (shard + 2) % NODES), inEveryShard.stream())

@@ -58,7 +58,8 @@ final class LoneNode {
                                     new SimulatedDisk(simulation.newRandom()),
                                     List.of(client),
                                     List.of(client),
-                                    new Strain(() -> false, () -> false))
+                                    new Strain(() -> false, () -> false, () -> false),
+                                    Optional.empty())
                             .cluster();
                 })
                 .start(0);

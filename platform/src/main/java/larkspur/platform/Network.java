@@ -15,7 +15,8 @@ public interface Network {
         SAGA(2),
         NODE(3),
         SHORT_OF_DISK(4),
-        DIRECTORY(5);
+        DIRECTORY(5),
+        DISK_FILLING(6);
 
         public final int number;
 

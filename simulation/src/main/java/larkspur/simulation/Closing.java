@@ -18,6 +18,9 @@ final class Closing {
     /** For this long after a caller has given up, a faulty provider may still execute its call or reset its connection. */
     private static final Duration AFTERMATH = Duration.ofSeconds(4);
 
+    /** After this the audit finds most orders in the archive. */
+    private static final Duration ARCHIVING = Duration.ofSeconds(8);
+
     private final World world;
     private final List<String> failures;
     private final List<Long> replaysOfEverything = new ArrayList<>();
@@ -96,6 +99,9 @@ final class Closing {
 
     private void judge() {
         world.shoppers.stopLooking();
+        if (world.vaults.isInUse()) {
+            world.simulation.runFor(ARCHIVING);
+        }
 
         List<Exchange> history = List.copyOf(world.clients.history());
         List<Exchange> audit = new ArrayList<>();

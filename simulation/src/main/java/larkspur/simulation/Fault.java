@@ -48,5 +48,9 @@ enum Fault {
     /** Any of the simulators' faults, for some operations or orders. */
     PROVIDER_FAULTS,
     PROVIDER_CAPACITY,
-    PROVIDER_400
+    PROVIDER_400,
+    /** For one node or all, it is down or is an empty folder. */
+    ARCHIVE_AWAY,
+    /** It acknowledges writes that it drops or damages. */
+    ARCHIVE_LOSES_WRITES
 }

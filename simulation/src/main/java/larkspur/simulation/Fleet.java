@@ -80,13 +80,23 @@ final class Fleet {
     private final Wire wire;
     private final Cues cues;
     private final Providers providers;
+    private final Vaults vaults;
     private final SimulatedCluster cluster;
     private final SortedMap<Integer, Host> hosts = new TreeMap<>();
     private final Poison poison;
     private final Leaders leaders;
     private ClusterSettings settings;
 
-    Fleet(Plan plan, Plant plant, Simulation simulation, Story story, Wire wire, Cues cues, Providers providers) {
+    Fleet(
+            Plan plan,
+            Plant plant,
+            Simulation simulation,
+            Story story,
+            Wire wire,
+            Cues cues,
+            Providers providers,
+            Vaults vaults) {
+        this.vaults = vaults;
         this.plan = plan;
         this.plant = plant;
         this.simulation = simulation;
@@ -221,6 +231,10 @@ final class Fleet {
     /** Restarts every node with another window. */
     void setKeyWindow(Duration window) {
         settings = settings(plan, window);
+        restartAll();
+    }
+
+    void restartAll() {
         inService().forEach(cluster::kill);
         inService().forEach(cluster::start);
     }
@@ -265,7 +279,8 @@ final class Fleet {
                 cluster.disk(node),
                 List.of(client(process, Provider.PAYMENT)),
                 List.of(client(process, Provider.WAREHOUSE)),
-                new Strain(() -> host.overloaded, () -> host.shortOfDisk));
+                new Strain(() -> host.overloaded, () -> host.shortOfDisk, () -> host.shortOfDisk),
+                vaults.setup(node, loop));
         HttpApi api = new HttpApi(
                 loop,
                 host.node.cluster(),

@@ -27,8 +27,8 @@ final class Leaders {
     static final String CHANGES = "changes of members recorded";
 
     /** Tables that hold work which goes on by itself. */
-    static final SortedMap<Character, String> UNDER_WAY =
-            new TreeMap<>(Map.of('O', "outbox batches", 'T', "tasks", 'F', "events to try again"));
+    static final SortedMap<Character, String> UNDER_WAY = new TreeMap<>(
+            Map.of('O', "outbox batches", 'T', "tasks", 'F', "events to try again", 'l', "events for archived orders"));
 
     /** Tables that hold something only while an order is unfinished. */
     static final SortedMap<Character, String> UNFINISHED = new TreeMap<>(

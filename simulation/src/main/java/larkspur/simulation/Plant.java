@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import larkspur.archive.Vault;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -26,6 +27,10 @@ interface Plant {
 
     default Store store(Store store, Loop loop) {
         return store;
+    }
+
+    default Vault vault(Vault vault) {
+        return vault;
     }
 
     default HttpClient providerClient(HttpClient client, Loop loop) {

@@ -38,6 +38,7 @@ final class Storm {
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
     private final Providers providers;
+    private final Vaults vaults;
     private final Caretaker caretaker;
     private final LostDisks lostDisks;
     private final Set<Runnable> lifts = new LinkedHashSet<>();
@@ -59,6 +60,7 @@ final class Storm {
         this.cluster = fleet.cluster();
         this.network = world.simulation.network();
         this.providers = world.providers;
+        this.vaults = world.vaults;
         this.caretaker = world.caretaker;
         this.lostDisks = new LostDisks(fleet);
     }
@@ -226,6 +228,8 @@ final class Storm {
             case PROVIDER_FAULTS -> control(provider, "faults", rules(provider), "[]");
             case PROVIDER_CAPACITY ->
                 control(provider, "settings", "{'capacity':" + dice.oneOf(1, 5, 30) + "}", "{'capacity':null}");
+            case ARCHIVE_AWAY -> archive(fault, node, dice.oneOf(Vaults.Trouble.DOWN, Vaults.Trouble.UNMOUNTED));
+            case ARCHIVE_LOSES_WRITES -> archive(fault, node, Vaults.Trouble.LOSING_WRITES);
             case PROVIDER_400 ->
                 told(
                         fault,
@@ -233,6 +237,15 @@ final class Storm {
                         () -> providers.setLosingKeys(provider, true),
                         () -> providers.setLosingKeys(provider, false));
         };
+    }
+
+    private Runnable archive(Fault fault, int node, Vaults.Trouble trouble) {
+        List<Integer> nodes = dice.chance(0.5) ? List.of(node) : fleet.inService();
+        return told(
+                fault,
+                " for nodes " + nodes + ": " + trouble,
+                () -> nodes.forEach(each -> vaults.begin(each, trouble)),
+                () -> nodes.forEach(vaults::end));
     }
 
     private void stop(SimulatedProcess process) {

@@ -15,6 +15,7 @@ final class World {
     final Cues cues;
     final Wire wire;
     final Providers providers;
+    final Vaults vaults;
     final Fleet fleet;
     final Caretaker caretaker;
     final Clients clients;
@@ -27,7 +28,8 @@ final class World {
         cues = new Cues(simulation.loop());
         wire = new Wire(simulation.loop(), dice());
         providers = new Providers(simulation, story);
-        fleet = new Fleet(plan, plant, simulation, story, wire, cues, providers);
+        vaults = new Vaults(plan, plant, story, dice());
+        fleet = new Fleet(plan, plant, simulation, story, wire, cues, providers, vaults);
         caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);
         clients = new Clients(simulation, story, wire, cues, fleet);
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);

@@ -38,6 +38,8 @@ class SeedsTest {
                         "orders cancelled",
                         "orders that no 202 named",
                         "sightings of stuck orders",
+                        "archive files written",
+                        "archive writes lost",
                         "calls looked_up",
                         "calls throttled",
                         "placing answered 503 backlog_full",

@@ -41,13 +41,17 @@ final class Attempts {
         return clock(tx, step).getDown();
     }
 
-    static void show(Transaction tx, OrderRef ref, OrderRow row, Order.Builder view) {
-        OrderRowOrBuilder now = row;
-        if (isBehind(tx, row)) {
-            OrderRow.Builder settled = row.toBuilder();
-            settle(tx, ref, settled);
-            now = settled;
+    /** The row as readers see it now. */
+    static OrderRowOrBuilder settled(Transaction tx, OrderRef ref, OrderRow row) {
+        if (!isBehind(tx, row)) {
+            return row;
         }
+        OrderRow.Builder settled = row.toBuilder();
+        settle(tx, ref, settled);
+        return settled;
+    }
+
+    static void show(OrderRef ref, OrderRowOrBuilder now, Order.Builder view) {
         OrderRow.Open open = now.getOpen();
         view.setVersion(now.getVersion())
                 .setReason(now.getReason())

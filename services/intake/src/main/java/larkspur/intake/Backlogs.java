@@ -76,6 +76,15 @@ final class Backlogs {
         return stamp;
     }
 
+    static long accepted(Transaction tx) {
+        return totals(tx).getAccepted();
+    }
+
+    /** It is final, nothing is owed on it, and no operator is needed. */
+    static boolean isFinished(OrderRow row) {
+        return tally(row) == Tally.FINISHED && row.getLettersCount() == 0;
+    }
+
     static void recount(Transaction tx, OrderRow before, OrderRow after) {
         Tally from = tally(before);
         Tally to = tally(after);

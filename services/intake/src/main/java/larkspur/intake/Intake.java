@@ -26,6 +26,7 @@ public final class Intake implements Answerer<Request, Reply> {
     private final Storefront storefront;
     private final Interventions interventions;
     private final BulkJobs jobs;
+    private final Chores chores;
     private final Duration keyWindow;
 
     /**
@@ -41,6 +42,7 @@ public final class Intake implements Answerer<Request, Reply> {
         this.storefront = new Storefront(backlogs, shortOfDisk);
         this.interventions = new Interventions(retryBudget);
         this.jobs = new BulkJobs(backlogs, interventions);
+        this.chores = new Chores(shards);
         this.keyWindow = keyWindow;
     }
 
@@ -72,7 +74,14 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public void onEvent(Transaction tx, Envelope event) {
-        progress.reactions().handle(tx, event);
+        try {
+            progress.reactions().handle(tx, event);
+        } catch (RuntimeException e) {
+            // Every handler reads its order before it writes, so one whose order is away has done nothing.
+            if (!LateNews.keep(tx, event)) {
+                throw e;
+            }
+        }
     }
 
     @Override
@@ -108,6 +117,7 @@ public final class Intake implements Answerer<Request, Reply> {
             case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs());
             case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));
             case READ_BACKLOG -> Reply.newBuilder().setBacklog(backlogs.report(tx));
+            case CHORE -> chores.answer(tx, request.getChore());
             case KIND_NOT_SET ->
                 throw new IllegalArgumentException("a request of a kind that this version doesn't know");
         };

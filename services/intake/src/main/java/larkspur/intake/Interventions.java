@@ -51,7 +51,7 @@ final class Interventions {
     Reply.Builder answer(Transaction tx, Verb verb, OrderName name) {
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
         if (order.isEmpty()) {
-            return Storefront.refuse(Refusal.NOT_FOUND);
+            return Storefront.notHere(tx, name);
         }
         Optional<Refusal> refusal = apply(verb, order.get());
         if (refusal.isPresent()) {

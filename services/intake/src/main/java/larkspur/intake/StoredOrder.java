@@ -11,9 +11,11 @@ import larkspur.events.v1.Basket;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Step;
+import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRowOrBuilder;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
 import larkspur.rules.Table;
@@ -21,7 +23,7 @@ import larkspur.rules.Transaction;
 
 /** An order in a transaction. Every change goes through {@link #change}, which keeps its version, key and counts in step. */
 final class StoredOrder {
-    private static final Table<OrderRow> ORDERS = new Table<>('o', OrderRow.getDefaultInstance());
+    static final Table<OrderRow> ORDERS = new Table<>('o', OrderRow.getDefaultInstance());
 
     private final Transaction tx;
     private final OrderRef ref;
@@ -57,7 +59,7 @@ final class StoredOrder {
         return OrderRef.parse(name.getCustomer(), name.getId()).flatMap(ref -> find(tx, ref));
     }
 
-    private static Optional<StoredOrder> find(Transaction tx, OrderRef ref) {
+    static Optional<StoredOrder> find(Transaction tx, OrderRef ref) {
         return Optional.ofNullable(ORDERS.get(tx, ref.key())).map(row -> new StoredOrder(tx, ref, row));
     }
 
@@ -128,7 +130,16 @@ final class StoredOrder {
     }
 
     Order view(Basket basket) {
-        long acceptedAt = acceptedAt();
+        return view(ref, row, Attempts.settled(tx, ref, row), basket);
+    }
+
+    static Order view(Copy archived) {
+        OrderRow row = Bytes.decode(OrderRow.parser(), archived.getRow());
+        return view(new OrderRef(archived.getKey()), row, row, Bytes.decode(Basket.parser(), row.getBasket()));
+    }
+
+    private static Order view(OrderRef ref, OrderRow row, OrderRowOrBuilder settled, Basket basket) {
+        long acceptedAt = acceptedAt(ref, row);
         Order.Builder view = Order.newBuilder()
                 .setId(ref.id())
                 .setCustomer(ref.customer())
@@ -142,7 +153,7 @@ final class StoredOrder {
                 .setCharge(row.getCharge())
                 .setTrackingNumber(row.getTrackingNumber());
         History.show(row, acceptedAt, view);
-        Attempts.show(tx, ref, row, view);
+        Attempts.show(ref, settled, view);
         return view.build();
     }
 
@@ -155,6 +166,10 @@ final class StoredOrder {
     }
 
     long acceptedAt() {
+        return acceptedAt(ref, row);
+    }
+
+    static long acceptedAt(OrderRef ref, OrderRow row) {
         return Stamps.millis(ref.stamp()) - row.getStampAheadMillis();
     }
 }

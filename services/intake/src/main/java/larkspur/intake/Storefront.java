@@ -1,6 +1,7 @@
 package larkspur.intake;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import larkspur.events.OrderRef;
@@ -8,7 +9,9 @@ import larkspur.events.v1.Event;
 import larkspur.events.v1.OrderPlaced;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
@@ -32,12 +35,13 @@ final class Storefront {
         // The key comes before the limit: an order that exists must never be told that it was refused.
         KeyRow used = ClientKeys.find(tx, key);
         if (used != null) {
-            Order earlier = StoredOrder.get(tx, OrderRef.of(request.getCustomer(), used.getStamp()))
-                    .view();
-            return used.getTokenDigest() == key.tokenDigest()
-                            && earlier.getBasket().equals(request.getBasket())
-                    ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
-                    : refuse(Refusal.KEY_REUSED);
+            if (used.getTokenDigest() != key.tokenDigest()) {
+                return refuse(Refusal.KEY_REUSED);
+            }
+            OrderRef earlier = OrderRef.of(request.getCustomer(), used.getStamp());
+            return StoredOrder.find(tx, earlier)
+                    .map(order -> repeat(request, order.view()))
+                    .orElseGet(() -> lookUp(Shelves.lookup(tx, earlier).orElseThrow()));
         }
         if (shortOfDisk.test(tx.shard())) {
             return refuse(Refusal.STORAGE_FULL);
@@ -58,10 +62,16 @@ final class Storefront {
         return Reply.newBuilder().setOrder(view);
     }
 
+    static Reply.Builder repeat(PlaceOrder request, Order earlier) {
+        return earlier.getBasket().equals(request.getBasket())
+                ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
+                : refuse(Refusal.KEY_REUSED);
+    }
+
     static Reply.Builder read(Transaction tx, ReadOrder request) {
         Optional<StoredOrder> order = StoredOrder.find(tx, request.getOrder());
         if (order.isEmpty()) {
-            return refuse(Refusal.NOT_FOUND);
+            return notHere(tx, request.getOrder());
         }
         Order view = order.get().view();
         if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
@@ -80,15 +90,40 @@ final class Storefront {
             }
             from = Bytes.next(last.get().key());
         }
-        OrderPage.Builder page = OrderPage.newBuilder();
-        for (StoredOrder order : StoredOrder.newest(tx, request.getCustomer(), from, request.getLimit() + 1)) {
-            if (page.getOrdersCount() < request.getLimit()) {
-                page.addOrders(order.view());
-            } else {
-                page.setNextCursor(page.getOrders(request.getLimit() - 1).getId());
-            }
+        int wanted = request.getLimit() + 1;
+        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, wanted);
+        List<Order> orders = newest.stream().map(StoredOrder::view).toList();
+        long oldest = newest.size() == wanted ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
+        if (!Shelves.reach(tx, oldest)) {
+            return page(request, orders);
+        }
+        ByteString prefix = OrderRef.prefixOf(request.getCustomer());
+        return Reply.newBuilder()
+                .setOrders(OrderPage.newBuilder().addAllOrders(orders))
+                .setLookup(Shelves.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
+    }
+
+    /** An order beyond the limit shows that there is another page. */
+    static Reply.Builder page(ListOrders request, List<Order> newestFirst) {
+        int limit = request.getLimit();
+        OrderPage.Builder page =
+                OrderPage.newBuilder().addAllOrders(newestFirst.subList(0, Math.min(limit, newestFirst.size())));
+        if (newestFirst.size() > limit) {
+            page.setNextCursor(newestFirst.get(limit - 1).getId());
         }
         return Reply.newBuilder().setOrders(page);
+    }
+
+    /** The answer about an order that the shard doesn't hold. */
+    static Reply.Builder notHere(Transaction tx, OrderName name) {
+        return OrderRef.parse(name.getCustomer(), name.getId())
+                .flatMap(order -> Shelves.lookup(tx, order))
+                .map(Storefront::lookUp)
+                .orElseGet(() -> refuse(Refusal.NOT_FOUND));
+    }
+
+    private static Reply.Builder lookUp(Lookup lookup) {
+        return refuse(Refusal.ARCHIVE_UNAVAILABLE).setLookup(lookup);
     }
 
     static Reply.Builder refuse(Refusal refusal) {

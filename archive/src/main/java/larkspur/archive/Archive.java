@@ -1,0 +1,90 @@
+package larkspur.archive;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import larkspur.intake.Recalled;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
+
+/** One node's part in the archive. Use it on the loop. */
+public final class Archive {
+    private static final Reply UNAVAILABLE =
+            Reply.newBuilder().setRefusal(Refusal.ARCHIVE_UNAVAILABLE).build();
+
+    /**
+     * Where orders go, and when.
+     *
+     * @param age since its acceptance, after which a finished order goes
+     * @param writers is given two tasks at a time at most
+     */
+    public record Setup(Vault vault, Duration age, Sizes sizes, Executor writers, Executor readers) {}
+
+    /**
+     * Counts are since the node started.
+     *
+     * @param usable whether the node finds the cluster's label in its vault, and another node has too
+     */
+    public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
+
+    private final Loop loop;
+    private final Errands reads;
+    private final @Nullable Reader reader;
+    private final Supplier<Status> status;
+
+    /** Sets to work. Without a setup it does nothing, but to say that any archived order is unavailable. */
+    public Archive(Loop loop, RandomGenerator random, Intakes intakes, Optional<Setup> given) {
+        this.loop = loop;
+        reads = new Errands(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
+        if (given.isEmpty()) {
+            reader = null;
+            status = () -> new Status(false, 0, 0, reads.failures());
+            return;
+        }
+        Setup setup = given.get();
+        Errands writes = new Errands(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+        Labels labels = new Labels(loop, random, intakes, setup.vault(), writes);
+        Archivist archivist = new Archivist(loop, random, intakes, setup, labels, writes);
+        reader = new Reader(loop, new Finder(setup.vault()), reads);
+        Restorer restorer = new Restorer(loop, intakes, reader);
+        loop.execute(() -> restorer.visitFrom(0));
+        status = () ->
+                new Status(labels.usable().isPresent(), archivist.archived(), writes.failures(), reads.failures());
+    }
+
+    public Status status() {
+        return status.get();
+    }
+
+    /**
+     * Passes intake's reply on, with whatever it needs from the archive.
+     *
+     * @param wait how long a read may wait for a change
+     */
+    public void complete(int shard, Request request, Duration wait, Reply reply, Consumer<Reply> then) {
+        if (!reply.hasLookup()) {
+            then.accept(reply);
+        } else if (reader == null) {
+            reads.complain("the cluster has an archive, and this node was started without --archive");
+            then.accept(UNAVAILABLE);
+        } else {
+            reader.find(shard, reply.getLookup(), found -> {
+                Reply whole = found.map(copies -> Recalled.complete(request, reply, copies))
+                        .orElse(UNAVAILABLE);
+                if (whole.hasOrder()
+                        && whole.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
+                    // Or a client that waits for a change would ask again at once, for ever.
+                    loop.schedule(wait, () -> then.accept(whole));
+                } else {
+                    then.accept(whole);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,207 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import larkspur.events.OrderRef;
+import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ChoreResult;
+import larkspur.intake.v1.Copies;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Gather;
+import larkspur.intake.v1.Gathered;
+import larkspur.intake.v1.Shelve;
+import larkspur.intake.v1.Slice;
+import larkspur.platform.Loop;
+import larkspur.rules.Bytes;
+
+/**
+ * Sweeps the shards that this node leads, one batch at a time: gather, write and read back, shelve, release. It is an ordinary
+ * client of intake and stores nothing itself, so it may stop or lose the lead between any two steps. Before the shelving that
+ * leaves files which nothing names, and after it orders that are in both places, and are archived again.
+ */
+final class Archivist {
+    /** While a disk is filling, an order stays only until its shopper has seen it finish. */
+    private static final Duration AGE_WHEN_PRESSED = Duration.ofSeconds(10);
+
+    /** A sweep reads every row, so this is about how often an order is read before it goes. */
+    private static final int SWEEPS_IN_AN_AGE = 3;
+
+    private static final Duration REST = Duration.ofSeconds(1);
+    private static final Duration BREATH = Duration.ofMillis(2);
+    private static final int RELEASED_AT_ONCE = 128;
+
+    private final Loop loop;
+    private final RandomGenerator random;
+    private final Intakes intakes;
+    private final Archive.Setup setup;
+    private final Labels labels;
+    private final Errands errands;
+    private final Map<Integer, Sweep> sweeps = new HashMap<>();
+    private int lastShard;
+    private long archived;
+
+    Archivist(Loop loop, RandomGenerator random, Intakes intakes, Archive.Setup setup, Labels labels, Errands errands) {
+        this.loop = loop;
+        this.random = random;
+        this.intakes = intakes;
+        this.setup = setup;
+        this.labels = labels;
+        this.errands = errands;
+        loop.execute(this::takeTurn);
+    }
+
+    long archived() {
+        return archived;
+    }
+
+    private void takeTurn() {
+        Optional<String> archive = labels.usable();
+        for (int tried = 0; archive.isPresent() && tried < intakes.shards(); tried++) {
+            lastShard = (lastShard + 1) % intakes.shards();
+            if (intakes.leads(lastShard)) {
+                Sweep sweep = sweeps.computeIfAbsent(lastShard, Sweep::new);
+                if (sweep.isDue()) {
+                    new Batch(archive.get(), sweep).gather();
+                    return;
+                }
+            }
+        }
+        loop.schedule(REST, this::takeTurn);
+    }
+
+    /** How far this node has got through a shard's keys. */
+    private final class Sweep {
+        final int shard;
+        ByteString next = ByteString.EMPTY;
+        long beganNanos;
+        boolean complete;
+
+        Sweep(int shard) {
+            this.shard = shard;
+        }
+
+        boolean isDue() {
+            return !next.isEmpty()
+                    || !complete
+                    || loop.nanoTime() - beganNanos >= Math.max(REST.toNanos(), age().toNanos() / SWEEPS_IN_AN_AGE);
+        }
+
+        Duration age() {
+            return intakes.isPressed(shard) && AGE_WHEN_PRESSED.compareTo(setup.age()) < 0
+                    ? AGE_WHEN_PRESSED
+                    : setup.age();
+        }
+    }
+
+    private final class Batch {
+        private final String archive;
+        private final Sweep sweep;
+        private final List<Copy> copies = new ArrayList<>();
+        private int bytes;
+
+        /** Its edition is from before any copy was read, so if it still stands, no newer copy has been shelved. */
+        private Gathered first = Gathered.getDefaultInstance();
+
+        Batch(String archive, Sweep sweep) {
+            this.archive = archive;
+            this.sweep = sweep;
+            if (sweep.next.isEmpty()) {
+                sweep.beganNanos = loop.nanoTime();
+                sweep.complete = true;
+            }
+        }
+
+        void gather() {
+            Gather.Builder gather = Gather.newBuilder()
+                    .setFrom(sweep.next)
+                    .setAgeMillis(sweep.age().toMillis());
+            ask(Chore.newBuilder().setGather(gather), result -> {
+                Gathered gathered = result.getGathered();
+                if (!first.hasSlice()) {
+                    first = gathered;
+                }
+                copies.addAll(gathered.getCopiesList());
+                bytes += gathered.getSerializedSize();
+                sweep.next = gathered.getNext();
+                if (!sweep.next.isEmpty()
+                        && Bytes.compare(sweep.next, first.getSlice().getTo()) < 0
+                        && bytes < setup.sizes().batchBytes()) {
+                    loop.schedule(BREATH, this::gather);
+                } else if (copies.isEmpty()) {
+                    loop.schedule(BREATH, Archivist.this::takeTurn);
+                } else {
+                    write();
+                }
+            });
+        }
+
+        private void write() {
+            Packer packer = new Packer(
+                    Shelf.orders(setup.vault(), archive, sweep.shard),
+                    Shelf.indexes(setup.vault(), archive, sweep.shard),
+                    setup.sizes(),
+                    Bytes.of(random.nextLong(), random.nextLong()));
+            errands.run(
+                    () -> {
+                        // On both sides, since the folder may be unmounted or mounted at any moment.
+                        Labels.require(setup.vault(), archive);
+                        List<Slice> slices = packer.add(first.getSlice(), copies);
+                        Labels.require(setup.vault(), archive);
+                        return Shelve.newBuilder()
+                                .setArchive(archive)
+                                .setEdition(first.getEdition())
+                                .addAllSlices(slices)
+                                .setNewestStamp(copies.stream()
+                                        .mapToLong(copy -> new OrderRef(copy.getKey()).stamp())
+                                        .max()
+                                        .orElseThrow());
+                    },
+                    written -> written.ifPresentOrElse(this::shelve, this::giveUp));
+        }
+
+        private void shelve(Shelve.Builder shelve) {
+            ask(Chore.newBuilder().setShelve(shelve), result -> {
+                if (result.getDone()) {
+                    release(0);
+                } else {
+                    giveUp();
+                }
+            });
+        }
+
+        private void release(int from) {
+            if (from == copies.size()) {
+                takeTurn();
+                return;
+            }
+            int to = Math.min(from + RELEASED_AT_ONCE, copies.size());
+            Copies.Builder shelved = Copies.newBuilder();
+            copies.subList(from, to)
+                    .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
+            ask(Chore.newBuilder().setRelease(shelved), _ -> {
+                archived += to - from;
+                release(to);
+            });
+        }
+
+        private void ask(Chore.Builder chore, Consumer<ChoreResult> then) {
+            intakes.ask(
+                    sweep.shard,
+                    chore,
+                    reply -> reply.ifPresentOrElse(answer -> then.accept(answer.getChore()), this::giveUp));
+        }
+
+        /** The sweep goes on, so that one damaged slice holds up no other, and is then repeated. */
+        private void giveUp() {
+            sweep.complete = false;
+            loop.schedule(REST, Archivist.this::takeTurn);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package larkspur.archive;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import larkspur.archive.v1.Block;
+import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Place;
+
+/** A file in the making: compressed blocks, one after another. */
+final class Blocks implements AutoCloseable {
+    private static final int VERSION = 1;
+
+    /** Far more than a block has. A damaged length must not exhaust the heap. */
+    private static final int MOST_BYTES = 16 << 20;
+
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setChecksum(true);
+    private final ByteArrayOutputStream file = new ByteArrayOutputStream();
+
+    Blocks(ByteString nonce) {
+        append(Block.newBuilder().setNonce(nonce));
+    }
+
+    Place add(List<Entry> entries) {
+        return append(Block.newBuilder().addAllEntries(entries));
+    }
+
+    byte[] bytes() {
+        return file.toByteArray();
+    }
+
+    @Override
+    public void close() {
+        zstd.close();
+    }
+
+    static List<Entry> decode(String file, byte[] frame) throws IOException {
+        Block block;
+        try {
+            int size = Math.clamp(Zstd.getFrameContentSize(frame), 0, MOST_BYTES);
+            block = Block.parseFrom(Zstd.decompress(frame, size));
+        } catch (ZstdException | InvalidProtocolBufferException | IndexOutOfBoundsException e) {
+            throw new IOException(file + " is damaged: " + e.getMessage(), e);
+        }
+        if (block.getVersion() != VERSION) {
+            throw new IOException("%s is in archive format %d, and this release reads only %d"
+                    .formatted(file, block.getVersion(), VERSION));
+        }
+        return block.getEntriesList();
+    }
+
+    private Place append(Block.Builder block) {
+        byte[] frame = zstd.compress(block.setVersion(VERSION).build().toByteArray());
+        Place place = Place.newBuilder()
+                .setOffset(file.size())
+                .setLength(frame.length)
+                .build();
+        file.writeBytes(frame);
+        return place;
+    }
+}

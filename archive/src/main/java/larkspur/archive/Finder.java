@@ -1,0 +1,97 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Index;
+import larkspur.archive.v1.Place;
+import larkspur.archive.v1.Run;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Slice;
+import larkspur.rules.Bytes;
+
+/** Finds archived orders. It says that there are none only after it has read, intact, every block that could name one. */
+final class Finder {
+    /** About 50 KiB each. */
+    private static final int REMEMBERED_BLOCKS = 512;
+
+    private final Vault vault;
+
+    /** Blocks above the leaves, the least recently used first. */
+    private final LinkedHashMap<Place, List<Entry>> branches = new LinkedHashMap<>(REMEMBERED_BLOCKS, 0.75f, true);
+
+    Finder(Vault vault) {
+        this.vault = vault;
+    }
+
+    /** Blocks. Any thread may call it. */
+    List<Copy> find(int shard, Lookup lookup) throws IOException {
+        Shelf orders = Shelf.orders(vault, lookup.getArchive(), shard);
+        Shelf indexes = Shelf.indexes(vault, lookup.getArchive(), shard);
+        Map<Place, List<Entry>> blocks = new HashMap<>();
+        List<Copy> found = new ArrayList<>();
+        for (Slice slice : lookup.getSlicesList()) {
+            List<Walk> walks = found.size() < lookup.getLimit() ? walks(indexes, slice, lookup) : List.of();
+            Entry entry;
+            while (found.size() < lookup.getLimit() && (entry = Walk.next(walks)) != null) {
+                Place place = entry.getPlace();
+                List<Entry> block = blocks.get(place);
+                if (block == null) {
+                    block = orders.read(place.getFile(), place);
+                    blocks.put(place, block);
+                }
+                ByteString key = entry.getKey();
+                Entry order = block.stream()
+                        .filter(each -> each.getKey().equals(key))
+                        .findFirst()
+                        .orElseThrow(() -> new IOException(orders.pathOf(place.getFile()) + " lacks an order"));
+                found.add(Copy.newBuilder().setKey(key).setRow(order.getRow()).build());
+            }
+        }
+        return found;
+    }
+
+    private List<Walk> walks(Shelf indexes, Slice slice, Lookup lookup) throws IOException {
+        ByteString from = Collections.max(List.of(slice.getFrom(), lookup.getFrom()), Bytes::compare);
+        ByteString to = Collections.min(List.of(slice.getTo(), lookup.getTo()), Bytes::compare);
+        List<Walk> walks = new ArrayList<>();
+        for (Run run : Index.parseFrom(slice.getIndex()).getRunsList()) {
+            Shelf.Source file = block -> read(
+                    indexes, block.toBuilder().setFile(run.getRoot().getFile()).build());
+            walks.add(new Walk(
+                    file.read(run.getRoot()),
+                    file,
+                    from,
+                    to,
+                    branch -> CustomerFilter.rulesOut(branch.getFilter(), lookup.getFrom())));
+        }
+        return walks;
+    }
+
+    private List<Entry> read(Shelf indexes, Place place) throws IOException {
+        List<Entry> block;
+        synchronized (branches) {
+            block = branches.get(place);
+        }
+        if (block != null) {
+            return block;
+        }
+        block = indexes.read(place.getFile(), place);
+        if (block.getFirst().getPlace().getFile().isEmpty()) {
+            synchronized (branches) {
+                branches.put(place, block);
+                if (branches.size() > REMEMBERED_BLOCKS) {
+                    branches.pollFirstEntry();
+                }
+            }
+        }
+        return block;
+    }
+}

@@ -1,0 +1,25 @@
+package larkspur.archive;
+
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.Reply;
+
+/** The shards, as the archive sees them from one node. All calls, both ways, are on the loop. */
+public interface Intakes {
+    int self();
+
+    int shards();
+
+    /** A belief, which only spreads the work. Nothing goes wrong if two nodes hold it. */
+    boolean leads(int shard);
+
+    /** Whether the cluster is this one node. */
+    boolean isAlone();
+
+    /** Whether a disk that holds the shard is filling. */
+    boolean isPressed(int shard);
+
+    /** Calls back once: with a reply that is committed and current, or with nothing if the chore may or may not be done. */
+    void ask(int shard, Chore.Builder chore, Consumer<Optional<Reply>> then);
+}

@@ -1,0 +1,95 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Index;
+import larkspur.archive.v1.Place;
+import larkspur.archive.v1.Run;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Slice;
+
+/**
+ * Adds a batch of orders to a slice, as one file of orders and one index. The new index takes in the newest ones until the next
+ * is at least twice its size, so a slice has few. Orders are never copied again, and no file is changed or deleted.
+ */
+record Packer(Shelf orders, Shelf indexes, Sizes sizes, ByteString nonce) {
+    /**
+     * Returns the slice or its halves, once all that they name is durable and has been read back.
+     *
+     * @param batch not empty, in the order of its keys, and all in the slice
+     */
+    List<Slice> add(Slice slice, List<Copy> batch) throws IOException {
+        List<Run> runs = Index.parseFrom(slice.getIndex()).getRunsList();
+        List<Walk> older = new ArrayList<>();
+        for (long keys = batch.size();
+                older.size() < runs.size() && runs.get(older.size()).getKeys() < 2 * keys; ) {
+            Run run = runs.get(older.size());
+            Shelf.Source file = indexes.fetch(run.getRoot());
+            older.add(new Walk(file.read(run.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
+            keys += run.getKeys();
+        }
+        List<Run> kept = runs.subList(older.size(), runs.size());
+
+        // Only now, so that an index that is lost doesn't leave another file of orders behind at each try.
+        List<Walk> walks = new ArrayList<>(older);
+        walks.addFirst(new Walk(storeOrders(batch), _ -> List.of(), slice.getFrom(), slice.getTo(), _ -> false));
+        try (Blocks file = new Blocks(nonce)) {
+            IndexWriter index = new IndexWriter(file, sizes.fanOut());
+            for (Entry entry = Walk.next(walks); entry != null; entry = Walk.next(walks)) {
+                index.add(entry);
+            }
+            Place.Builder root = index.finish().toBuilder();
+            Run.Builder run = Run.newBuilder().setRoot(root.setFile(indexes.store(file.bytes())));
+            if (!kept.isEmpty() || index.keys() <= sizes.sliceKeys()) {
+                return List.of(indexed(slice.toBuilder(), run.setKeys(index.keys()), kept));
+            }
+            // The halves share the file until each has merged its part into another.
+            run.setKeys(index.keys() / 2);
+            return List.of(
+                    indexed(slice.toBuilder().setTo(index.middleKey()), run, kept),
+                    indexed(slice.toBuilder().setFrom(index.middleKey()), run, kept));
+        }
+    }
+
+    /** Returns each order's entry for the index. */
+    private List<Entry> storeOrders(List<Copy> batch) throws IOException {
+        List<Place> places = new ArrayList<>();
+        ByteString name;
+        try (Blocks file = new Blocks(nonce)) {
+            while (places.size() < batch.size()) {
+                List<Entry> block = new ArrayList<>();
+                for (int bytes = 0; bytes < sizes.blockBytes() && places.size() + block.size() < batch.size(); ) {
+                    Copy copy = batch.get(places.size() + block.size());
+                    block.add(Entry.newBuilder()
+                            .setKey(copy.getKey())
+                            .setRow(copy.getRow())
+                            .build());
+                    bytes += block.getLast().getSerializedSize();
+                }
+                Place place = file.add(block);
+                block.forEach(_ -> places.add(place));
+            }
+            name = orders.store(file.bytes());
+        }
+        List<Entry> entries = new ArrayList<>();
+        for (int index = 0; index < batch.size(); index++) {
+            entries.add(Entry.newBuilder()
+                    .setKey(batch.get(index).getKey())
+                    .setPlace(places.get(index).toBuilder().setFile(name))
+                    .build());
+        }
+        return entries;
+    }
+
+    private static Slice indexed(Slice.Builder slice, Run.Builder newest, List<Run> older) {
+        return slice.setIndex(Index.newBuilder()
+                        .addRuns(newest)
+                        .addAllRuns(older)
+                        .build()
+                        .toByteString())
+                .build();
+    }
+}

@@ -1,0 +1,77 @@
+package larkspur.archive;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** A bucket of an S3-compatible store. The client is told everything, so it talks to nothing but the endpoint. */
+public final class S3Vault implements Vault {
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    /** The location is {@code s3://BUCKET} or {@code s3://BUCKET/PREFIX} */
+    public S3Vault(URI location, URI endpoint, String region, String accessKey, String secretKey) {
+        bucket = location.getAuthority();
+        prefix = (location.getPath() + "/").replaceAll("/+", "/").substring(1);
+        client = S3Client.builder()
+                .endpointOverride(endpoint)
+                .forcePathStyle(true)
+                .region(Region.of(region))
+                .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
+                .defaultsMode(DefaultsMode.STANDARD)
+                .overrideConfiguration(settings ->
+                        settings.defaultProfileFile(ProfileFile.aggregator().build()))
+                // Not every store knows Amazon's own checksums, and each file is read back anyway.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
+                .httpClientBuilder(UrlConnectionHttpClient.builder()
+                        .socketTimeout(LONGEST_SILENCE)
+                        .proxyConfiguration(proxy -> proxy.useEnvironmentVariablesValues(false)))
+                .build();
+    }
+
+    @Override
+    public void put(String name, byte[] bytes) throws IOException {
+        try {
+            client.putObject(put -> put.bucket(bucket).key(prefix + name), RequestBody.fromBytes(bytes));
+        } catch (SdkException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public byte[] read(String name, int offset, int length) throws IOException {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        try {
+            return client.getObjectAsBytes(
+                            get -> get.bucket(bucket).key(prefix + name).range(range))
+                    .asByteArrayUnsafe();
+        } catch (NoSuchKeyException _) {
+            throw new NoSuchFileException(this + name);
+        } catch (SdkException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "s3://" + bucket + "/" + prefix;
+    }
+}

@@ -1,0 +1,13 @@
+package larkspur.archive;
+
+/**
+ * How the archive is cut up. A reader needs none of them. Tests shrink them, so that short runs reach merges and splits.
+ *
+ * @param batchBytes of rows, after which a file of orders ends
+ * @param blockBytes of rows, after which a block of orders ends
+ * @param fanOut the entries in a block of an index
+ * @param sliceKeys past this many, and at least twice the fan-out, a slice is split. That bounds a merge
+ */
+public record Sizes(int batchBytes, int blockBytes, int fanOut, int sliceKeys) {
+    public static final Sizes PRODUCTION = new Sizes(4 << 20, 16 << 10, 128, 1 << 19);
+}

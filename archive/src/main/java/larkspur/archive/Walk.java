@@ -1,0 +1,76 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import larkspur.archive.v1.Entry;
+import larkspur.rules.Bytes;
+import org.jspecify.annotations.Nullable;
+
+/** Walks the entries of one index in a range of keys, and reads a block only when it gets there. */
+final class Walk {
+    private final Shelf.Source file;
+    private final ByteString from;
+    private final ByteString to;
+    private final Predicate<Entry> skipped;
+    private final Deque<Iterator<Entry>> path = new ArrayDeque<>();
+    private @Nullable Entry head;
+
+    /** {@code skipped} says whether the block below an entry is known to have nothing that is wanted */
+    Walk(List<Entry> root, Shelf.Source file, ByteString from, ByteString to, Predicate<Entry> skipped) {
+        this.file = file;
+        this.from = from;
+        this.to = to;
+        this.skipped = skipped;
+        path.push(root.iterator());
+    }
+
+    /** Takes the least key that any of the walks has left, with its entry from the first walk that has it. */
+    static @Nullable Entry next(List<Walk> newestFirst) throws IOException {
+        Entry least = null;
+        for (Walk walk : newestFirst) {
+            Entry head = walk.peek();
+            if (head != null && (least == null || Bytes.compare(head.getKey(), least.getKey()) < 0)) {
+                least = head;
+            }
+        }
+        for (Walk walk : newestFirst) {
+            if (least != null && walk.head != null && walk.head.getKey().equals(least.getKey())) {
+                walk.head = null;
+            }
+        }
+        return least;
+    }
+
+    private @Nullable Entry peek() throws IOException {
+        while (head == null && !path.isEmpty()) {
+            if (path.getFirst().hasNext()) {
+                visit(path.getFirst().next());
+            } else {
+                path.pop();
+            }
+        }
+        return head;
+    }
+
+    private void visit(Entry entry) throws IOException {
+        if (Bytes.compare(entry.getKey(), from) < 0) {
+            return;
+        }
+        boolean beyond = Bytes.compare(entry.getKey(), to) >= 0;
+        if (beyond) {
+            path.clear();
+        }
+        if (entry.getPlace().getFile().isEmpty()) {
+            if (!skipped.test(entry)) {
+                path.push(file.read(entry.getPlace()).iterator());
+            }
+        } else if (!beyond) {
+            head = entry;
+        }
+    }
+}

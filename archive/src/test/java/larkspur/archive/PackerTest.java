@@ -1,0 +1,176 @@
+package larkspur.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import larkspur.archive.v1.Block;
+import larkspur.events.OrderRef;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Slice;
+import larkspur.rules.Bytes;
+import org.junit.jupiter.api.Test;
+
+/** What is packed is found, as a sorted map would find it. */
+class PackerTest {
+    private static final Sizes SMALL = new Sizes(1000, 200, 4, 256);
+    private static final String ARCHIVE = "a";
+
+    private final Random random = new Random(1);
+    private final MemoryVault vault = new MemoryVault();
+    private final NavigableMap<ByteString, Slice> slices = new TreeMap<>(Bytes::compare);
+    private final NavigableMap<ByteString, Copy> model = new TreeMap<>(Bytes::compare);
+
+    PackerTest() {
+        slices.put(Bytes.of(-1), Slice.newBuilder().setTo(Bytes.of(-1)).build());
+    }
+
+    @Test
+    void findsTheNewestCopyOfEveryOrderThroughMergesAndSplits() throws IOException {
+        Finder finder = new Finder(vault);
+        for (int batch = 0; batch < 400; batch++) {
+            pack(1 + random.nextInt(40));
+            ByteString prefix = OrderRef.prefixOf(anyCustomer());
+            ByteString from = random.nextBoolean() ? prefix : prefix.concat(Bytes.of(~(long) random.nextInt(2000)));
+            int limit = 1 + random.nextInt(101);
+            assertThat(finder.find(0, lookup(from, Bytes.after(prefix), limit)))
+                    .isEqualTo(model.subMap(from, Bytes.after(prefix)).values().stream()
+                            .limit(limit)
+                            .toList());
+        }
+        assertThat(slices).hasSizeBetween(10, model.size() / (SMALL.sliceKeys() / 4));
+        for (Copy copy : model.values()) {
+            vault.touched.clear();
+            assertThat(new Finder(vault).find(0, lookup(copy))).containsExactly(copy);
+            // Each index is about twice the next or more, and the largest has some 500 keys.
+            assertThat(vault.touched).hasSizeLessThanOrEqualTo(1 + 10);
+        }
+    }
+
+    @Test
+    void aFlippedBitACutOrALostFileIsNeverAWrongAnswer() throws IOException {
+        pack(30);
+        pack(5);
+        int noticed = 0;
+        for (String name : List.copyOf(vault.files.keySet())) {
+            byte[] intact = vault.files.get(name);
+            for (int at = 0; at < intact.length; at++) {
+                byte[] flipped = intact.clone();
+                flipped[at] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+                vault.files.put(name, flipped);
+                noticed += readsAll() ? 0 : 1;
+            }
+            vault.files.put(name, Arrays.copyOf(intact, intact.length - 1));
+            assertThat(readsAll()).isFalse();
+            vault.files.remove(name);
+            assertThat(readsAll()).isFalse();
+            vault.files.put(name, intact);
+        }
+        assertThat(noticed).isGreaterThan(1000);
+        assertThat(readsAll()).isTrue();
+    }
+
+    @Test
+    void aDamagedIndexIsNotMergedIntoANewOne() throws IOException {
+        pack(5);
+        vault.files.forEach((_, bytes) -> bytes[10] ^= 1);
+        assertThatThrownBy(() -> pack(5)).hasMessageContaining("its SHA-256 is not its name");
+        assertThat(vault.files).hasSize(2);
+    }
+
+    @Test
+    void anUnknownVersionIsRefusedByName() {
+        byte[] frame = Zstd.compress(Block.newBuilder().setVersion(2).build().toByteArray());
+        assertThatThrownBy(() -> Blocks.decode("f", frame))
+                .hasMessage("f is in archive format 2, and this release reads only 1");
+    }
+
+    private boolean readsAll() {
+        Finder finder = new Finder(vault);
+        try {
+            for (Copy copy : model.values()) {
+                assertThat(finder.find(0, lookup(copy))).containsExactly(copy);
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    /** One customer has half of the orders, and so spans slices. Some orders come again, with another row. */
+    private void pack(int orders) throws IOException {
+        Map<Slice, NavigableMap<ByteString, Copy>> batches =
+                new TreeMap<>((a, b) -> Bytes.compare(a.getTo(), b.getTo()));
+        for (int order = 0; order < orders; order++) {
+            ByteString key = OrderRef.of(anyCustomer(), random.nextInt(2000)).key();
+            Copy copy = Copy.newBuilder()
+                    .setKey(key)
+                    .setRow(Bytes.of(random.nextLong()))
+                    .build();
+            model.put(key, copy);
+            batches.computeIfAbsent(slices.higherEntry(key).getValue(), _ -> new TreeMap<>(Bytes::compare))
+                    .put(key, copy);
+        }
+        for (var batch : batches.entrySet()) {
+            new Packer(
+                            Shelf.orders(vault, ARCHIVE, 0),
+                            Shelf.indexes(vault, ARCHIVE, 0),
+                            SMALL,
+                            Bytes.of(random.nextLong()))
+                    .add(batch.getKey(), new ArrayList<>(batch.getValue().values()))
+                    .forEach(slice -> slices.put(slice.getTo(), slice));
+        }
+    }
+
+    private String anyCustomer() {
+        return random.nextBoolean() ? "regular" : "customer-" + random.nextInt(300);
+    }
+
+    private Lookup lookup(Copy copy) {
+        return lookup(copy.getKey(), Bytes.next(copy.getKey()), 1);
+    }
+
+    private Lookup lookup(ByteString from, ByteString to, int limit) {
+        return Lookup.newBuilder()
+                .setArchive(ARCHIVE)
+                .setFrom(from)
+                .setTo(to)
+                .setLimit(limit)
+                .addAllSlices(
+                        slices.subMap(from, false, slices.ceilingKey(to), true).values())
+                .build();
+    }
+
+    private static final class MemoryVault implements Vault {
+        final Map<String, byte[]> files = new TreeMap<>();
+        final Set<String> touched = new HashSet<>();
+
+        @Override
+        public void put(String name, byte[] bytes) {
+            assertThat(files.put(name, bytes)).isNull();
+        }
+
+        @Override
+        public byte[] read(String name, int offset, int length) throws IOException {
+            touched.add(name);
+            byte[] file = files.get(name);
+            if (file == null) {
+                throw new NoSuchFileException(name);
+            }
+            return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package larkspur.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
+
+class VaultTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aFolderKeepsTheContract() throws IOException {
+        keepsTheContract(new FolderVault(folder));
+    }
+
+    @Test
+    void aMissingFolderIsNotMade() {
+        Path missing = folder.resolve("unmounted");
+        assertThatThrownBy(() -> new FolderVault(missing).put("a/label", new byte[1]))
+                .hasMessage(missing + " is not a folder");
+        assertThat(missing).doesNotExist();
+    }
+
+    /** {@code archive/with-seaweedfs} starts the store and sets the variables. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = "S3_ENDPOINT", matches = ".+")
+    void aBucketKeepsTheContract() throws IOException {
+        keepsTheContract(bucket(System.getenv("S3_SECRET_KEY")));
+
+        assertThatThrownBy(() -> bucket("mistyped").read("a/b/file", 0, 1))
+                .isInstanceOf(IOException.class)
+                .isNotInstanceOf(NoSuchFileException.class)
+                .hasMessageContaining("403");
+    }
+
+    private static Vault bucket(String secretKey) {
+        return new S3Vault(
+                URI.create("s3://" + System.getenv("S3_BUCKET") + "/a/prefix/"),
+                URI.create(System.getenv("S3_ENDPOINT")),
+                "us-east-1",
+                System.getenv("S3_ACCESS_KEY"),
+                secretKey);
+    }
+
+    private static void keepsTheContract(Vault vault) throws IOException {
+        byte[] bytes = new byte[10 << 20];
+        new Random(1).nextBytes(bytes);
+        vault.put("a/b/file", bytes);
+
+        assertThat(vault.read("a/b/file", 0, bytes.length)).isEqualTo(bytes);
+        assertThat(vault.read("a/b/file", 70_000, 300)).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 70_300));
+        assertThat(vault.read("a/b/file", bytes.length - 2, 10)).hasSize(2);
+        assertThatThrownBy(() -> vault.read("a/b/other", 0, 1)).isInstanceOf(NoSuchFileException.class);
+    }
+}

@@ -1,0 +1,118 @@
+package larkspur.simulation;
+
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import larkspur.archive.Archive;
+import larkspur.archive.Sizes;
+import larkspur.archive.Vault;
+import larkspur.platform.Loop;
+
+/** The archive that the nodes share, and what each of them sees of it. */
+final class Vaults {
+    /** A few orders reach merges, splits and trees of several levels. */
+    private static final Sizes TINY = new Sizes(1500, 300, 3, 12);
+
+    enum Trouble {
+        DOWN,
+        /** The node sees an empty folder of its own. */
+        UNMOUNTED,
+        /** Some writes that it acknowledges are dropped or damaged. */
+        LOSING_WRITES
+    }
+
+    private final Story story;
+    private final Plant plant;
+    private final Dice dice;
+    private final SortedMap<String, byte[]> shared = new TreeMap<>();
+    private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
+    private final Map<Integer, Trouble> troubles = new HashMap<>();
+    private Optional<Duration> age;
+
+    /** A plan without faults of the archive has none. */
+    Vaults(Plan plan, Plant plant, Story story, Dice dice) {
+        this.story = story;
+        this.plant = plant;
+        this.dice = dice;
+        this.age = Optional.of(dice.millis(1, 4000))
+                .filter(_ -> plan.faults().contains(Fault.ARCHIVE_AWAY)
+                        || plan.faults().contains(Fault.ARCHIVE_LOSES_WRITES));
+    }
+
+    /** For nodes that start from now on. */
+    void archiveAfter(Optional<Duration> newAge) {
+        age = newAge;
+    }
+
+    boolean isInUse() {
+        return age.isPresent();
+    }
+
+    void begin(int node, Trouble trouble) {
+        troubles.put(node, trouble);
+    }
+
+    void end(int node) {
+        troubles.remove(node);
+    }
+
+    SortedMap<String, byte[]> files() {
+        return shared;
+    }
+
+    /** Work on the vault takes long enough for a leader to be deposed meanwhile. */
+    Optional<Archive.Setup> setup(int node, Loop loop) {
+        Executor slowly = task -> loop.schedule(dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50), task);
+        Executor soon = task -> loop.schedule(dice.millis(0.1, 200), task);
+        return age.map(after -> new Archive.Setup(plant.vault(new View(node)), after, TINY, slowly, soon));
+    }
+
+    private final class View implements Vault {
+        private final int node;
+
+        View(int node) {
+            this.node = node;
+        }
+
+        @Override
+        public void put(String name, byte[] bytes) throws IOException {
+            byte[] stored = bytes.clone();
+            if (troubles.get(node) == Trouble.LOSING_WRITES && dice.chance(0.5)) {
+                story.count("archive writes lost", 1);
+                if (dice.chance(0.5)) {
+                    return;
+                }
+                stored[dice.below(stored.length)] ^= 1;
+            }
+            if (folder().put(name, stored) != null) {
+                throw new AssertionError(name + " was written twice");
+            }
+            story.count("archive files written", 1);
+        }
+
+        @Override
+        public byte[] read(String name, int offset, int length) throws IOException {
+            byte[] file = folder().get(name);
+            if (file == null) {
+                throw new NoSuchFileException(name);
+            }
+            return Arrays.copyOfRange(file, offset, Math.min(file.length, offset + length));
+        }
+
+        private Map<String, byte[]> folder() throws IOException {
+            if (troubles.get(node) == Trouble.DOWN) {
+                throw new IOException("the archive is down");
+            }
+            return troubles.get(node) == Trouble.UNMOUNTED
+                    ? mountPoints.computeIfAbsent(node, _ -> new HashMap<>())
+                    : shared;
+        }
+    }
+}

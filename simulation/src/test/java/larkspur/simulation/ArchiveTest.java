@@ -1,0 +1,268 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import larkspur.archive.Vault;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.ListPage;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
+
+/** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
+class ArchiveTest {
+    private static final Duration AGE = Duration.ofSeconds(2);
+    private static final String REGULAR = "customer-11999";
+    private static final char ORDERS = 'o';
+    private static final char LATE_EVENTS = 'l';
+
+    @Test
+    void readsListsAndRepeatedKeysAnswerAsBefore() {
+        Shop.run(shop -> {
+            List<Exchange> placed = placeOrders(shop, 40);
+            shop.awaitRest();
+            List<SeenOrder> before = shop.read(placed);
+            archiveAfter(shop, Optional.of(AGE));
+            awaitOrdersOnNodes(shop, 0);
+
+            assertThat(shop.read(placed)).isEqualTo(before);
+            assertThat(list(shop, 7)).isEqualTo(before.reversed());
+            Exchange.Builder again = again(placed.getFirst());
+            assertThat(shop.ask(again).getOrdersList()).containsExactly(before.getFirst());
+            again.getPlaceBuilder().getContentsBuilder().setCurrency("EUR");
+            assertThat(answer(shop, again).getProblem()).isEqualTo("key_reused");
+            String path =
+                    "/v1/customers/" + REGULAR + "/orders/" + before.getFirst().getId();
+            assertThat(shop.post(path + "/replay", "").get("status").asString()).isEqualTo("confirmed");
+
+            archiveAfter(shop, Optional.of(Duration.ofHours(1)));
+            List<Exchange> recent = placeOrders(shop, 10);
+            shop.awaitRest();
+            List<SeenOrder> all = new ArrayList<>(before);
+            all.addAll(shop.read(recent));
+            for (int limit : List.of(1, 3, 9, 10, 11, 50, 100)) {
+                assertThat(list(shop, limit)).isEqualTo(all.reversed());
+            }
+        });
+    }
+
+    @Test
+    void whileItIsDownOrdersAreAcceptedAndStayAndOldOnesAreUnavailable() {
+        withArchivedOrder((shop, old) -> {
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            List<Exchange> recent = placeOrders(shop, 5);
+            shop.idle(20);
+
+            assertUnavailable(shop, old);
+            assertThat(shop.read(recent)).allMatch(order -> order.getStatus().equals("confirmed"));
+            assertThat(ordersOnNodes(shop)).isEqualTo(5);
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            awaitOrdersOnNodes(shop, 0);
+        });
+    }
+
+    @Test
+    void anotherArchiveIsNeitherBelievedNorWrittenTo() {
+        withArchivedOrder((shop, old) -> {
+            Map<String, byte[]> files = shop.world.vaults.files();
+            Map<String, byte[]> ours = Map.copyOf(files);
+            files.clear();
+            ours.forEach((name, bytes) -> files.put("other" + name, bytes));
+            placeOrders(shop, 5);
+            shop.idle(20);
+
+            assertUnavailable(shop, old);
+            assertThat(files).hasSameSizeAs(ours);
+            assertThat(ordersOnNodes(shop)).isEqualTo(5);
+            files.putAll(ours);
+        });
+    }
+
+    @Test
+    void aLostFileOrAForgottenOptionIsUnavailableAndNeverNotFound() {
+        withArchivedOrder((shop, old) -> {
+            Map<String, byte[]> files = shop.world.vaults.files();
+            Map<String, byte[]> all = Map.copyOf(files);
+            files.keySet().removeIf(name -> name.contains("/orders/"));
+            assertUnavailable(shop, old);
+            files.putAll(all);
+
+            archiveAfter(shop, Optional.empty());
+            assertUnavailable(shop, old);
+            archiveAfter(shop, Optional.of(AGE));
+        });
+    }
+
+    @Test
+    void aFolderThatOnlyOneNodeSeesGetsNoOrder() {
+        Shop.run(shop -> {
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.UNMOUNTED));
+            archiveAfter(shop, Optional.of(AGE));
+            placeOrders(shop, 5);
+            shop.idle(30);
+            assertThat(ordersOnNodes(shop)).isEqualTo(5);
+
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            awaitOrdersOnNodes(shop, 0);
+        });
+    }
+
+    @Test
+    void anyReplicasFillingDiskSendsOrdersEarly() {
+        Shop.run(shop -> {
+            archiveAfter(shop, Optional.of(Duration.ofDays(7)));
+            int sold = shop.sell(1).size();
+            shop.idle(60);
+            assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
+
+            shop.world.fleet.setShortOfDisk(2, true);
+            awaitOrdersOnNodes(shop, 0);
+            shop.world.fleet.setShortOfDisk(2, false);
+        });
+    }
+
+    /** The order is rejected and its hold is gone, so intake takes it for finished while stock still owes a release. */
+    @Test
+    void newsOfAnArchivedOrderBringsItBack() {
+        Shop.run(shop -> {
+            archiveAfter(shop, Optional.of(AGE));
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','operation':'release'}]");
+            for (int orders = 0; orders < 10; orders++) {
+                Exchange.Builder order = shop.world.shoppers.newOrder(REGULAR);
+                order.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setPostalCode("00000");
+                shop.ask(order);
+            }
+            awaitOrdersOnNodes(shop, 0);
+
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
+            shop.world.simulation.runUntil(
+                    () -> shop.world.fleet.leaders().rows().containsKey(LATE_EVENTS), Duration.ofMinutes(3));
+            shop.idle(1);
+            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+
+            shop.idle(20);
+            assertThat(ordersOnNodes(shop)).isPositive().isEqualTo(shop.backlog("dead_letters"));
+        });
+    }
+
+    @Test
+    void aSeedSoonCatchesADeleteBeforeTheReadBack() {
+        Plant bug = new Plant() {
+            @Override
+            public Vault vault(Vault vault) {
+                return new Trusting(vault);
+            }
+        };
+        Run caught = LongStream.range(0, 200)
+                .mapToObj(seed -> Run.of(seed, Plan.of(seed).withOnly(List.of(Fault.ARCHIVE_LOSES_WRITES)), bug))
+                .filter(run -> !run.passed())
+                .findFirst()
+                .orElseThrow();
+
+        assertThat(caught.report()).contains("A healthy cluster did not answer a list");
+        SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE));
+    }
+
+    /** Answers the read that follows a write from what was written, so nothing is really read back. */
+    private static final class Trusting implements Vault {
+        private final Vault vault;
+        private byte[] written;
+
+        Trusting(Vault vault) {
+            this.vault = vault;
+        }
+
+        @Override
+        public void put(String name, byte[] bytes) throws IOException {
+            vault.put(name, bytes);
+            written = bytes;
+        }
+
+        @Override
+        public byte[] read(String name, int offset, int length) throws IOException {
+            byte[] echo = written;
+            written = null;
+            return echo == null ? vault.read(name, offset, length) : Arrays.copyOf(echo, length);
+        }
+    }
+
+    private interface Script {
+        void play(Shop shop, Exchange archived);
+    }
+
+    private static void withArchivedOrder(Script script) {
+        Shop.run(shop -> {
+            archiveAfter(shop, Optional.of(AGE));
+            Exchange old = placeOrders(shop, 1).getFirst();
+            awaitOrdersOnNodes(shop, 0);
+            script.play(shop, old);
+        });
+    }
+
+    private static void assertUnavailable(Shop shop, Exchange placed) {
+        Exchange.Builder list = Exchange.newBuilder()
+                .setCustomer(REGULAR)
+                .setList(ListPage.newBuilder().setLimit(100));
+        assertThat(List.of(Clients.reading(placed.getOrders(0)), again(placed), list))
+                .extracting(request -> answer(shop, request).getProblem())
+                .containsOnly("unavailable");
+    }
+
+    private static void archiveAfter(Shop shop, Optional<Duration> age) {
+        shop.world.vaults.archiveAfter(age);
+        shop.world.fleet.restartAll();
+        shop.awaitNodes();
+    }
+
+    private static List<Exchange> placeOrders(Shop shop, int count) {
+        return LongStream.range(0, count)
+                .mapToObj(_ -> shop.ask(shop.world.shoppers.newOrder(REGULAR)))
+                .toList();
+    }
+
+    private static Exchange.Builder again(Exchange placed) {
+        return Exchange.newBuilder().setCustomer(placed.getCustomer()).setPlace(placed.getPlace());
+    }
+
+    private static Exchange answer(Shop shop, Exchange.Builder request) {
+        return shop.world.insist(
+                "a shopper",
+                then -> shop.world.clients.shop(
+                        request, answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
+    }
+
+    private static List<SeenOrder> list(Shop shop, int limit) {
+        Consumer<Consumer<List<Exchange>>> walk = then -> shop.world.shoppers.walk(
+                REGULAR, limit, pages -> then.accept(pages.getLast().getHttpStatus() == 200 ? pages : null));
+        List<Exchange> pages = new ArrayList<>();
+        // A shopper who gives up on one page of many starts again.
+        for (int tries = 0; tries < 1000 && pages.isEmpty(); tries++) {
+            pages.addAll(shop.world.<List<Exchange>>insist(
+                    "a list", then -> walk.accept(walked -> then.accept(walked == null ? List.of() : walked))));
+        }
+        return pages.stream().flatMap(page -> page.getOrdersList().stream()).toList();
+    }
+
+    private static int ordersOnNodes(Shop shop) {
+        return shop.world.fleet.leaders().rows().getOrDefault(ORDERS, 0);
+    }
+
+    private static void awaitOrdersOnNodes(Shop shop, int orders) {
+        for (int seconds = 0; seconds < 120 && ordersOnNodes(shop) != orders; seconds++) {
+            shop.idle(1);
+        }
+        assertThat(ordersOnNodes(shop)).isEqualTo(orders);
+    }
+}
