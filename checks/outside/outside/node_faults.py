@@ -155,7 +155,7 @@ class NodeFaults:
         """Strikes at once the node whose replicas are `moving`, or else any node after a pause."""
         if moving is None:
             return self.fault(name, leaves_majority=leaves_majority)
-        return self.fault(f"{name}, in mid-move", [moving], leaves_majority, moves_leaders=True)
+        return self.fault(f"{name}, in mid-move", [moving], leaves_majority, moves_leaders=True, at_once=True)
 
     @contextlib.asynccontextmanager
     async def fault(
@@ -165,9 +165,10 @@ class NodeFaults:
         leaves_majority: bool = True,
         moves_leaders: bool = False,
         planned: str | None = None,
+        at_once: bool = False,
     ) -> AsyncIterator[int]:
         """Draws a victim unless some are named. No shard counts as spared if other nodes may lose leaders too."""
-        if not victims:
+        if not at_once:
             await asyncio.sleep(self._dice.uniform(1, 2))
         # With no majority left, only named victims say which shards are spared.
         isolated = victims or (victims is None and leaves_majority)
