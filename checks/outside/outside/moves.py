@@ -17,6 +17,7 @@ from .record import Fault, Probe, Recorder
 
 REPAIR_AFTER_S = 8
 MOVE_LIMIT_S = 60
+PLANNING_S = 10  # the directory waits 3 s before it plans
 Mishap = Callable[[int], Awaitable[None]]
 
 
@@ -126,7 +127,20 @@ class Moves:
         await self.await_rest()
 
     async def await_rest(self) -> Any:
-        return await self._await("rest", "/v1/cluster", lambda view: not any(placement.flaws(view)), placement.flaws)
+        """A cluster that stays uneven with no move under way breaks the promise, but the script can go on."""
+        busy_at = time.monotonic()
+
+        def at_rest(view: dict[str, Any]) -> bool:
+            nonlocal busy_at
+            flaws = list(placement.flaws(view))
+            if not all(flaw.startswith(placement.UNEVEN) for flaw in flaws):
+                busy_at = time.monotonic()
+            return not flaws or time.monotonic() - busy_at > PLANNING_S
+
+        view = await self._await("rest", "/v1/cluster", at_rest, placement.flaws)
+        flaws = list(placement.flaws(view))
+        self._recorder.add(Probe("D8", not flaws, f"at {time.time():.3f}, with nothing moving, {flaws}"))
+        return view
 
     @contextlib.asynccontextmanager
     async def _planned(self, name: str, victims: Sequence[int] = ()) -> AsyncIterator[None]:

@@ -4,6 +4,8 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+UNEVEN = "the active nodes hold"
+
 
 def flaws(view: dict[str, Any]) -> Iterator[str]:
     """Counts the replicas that the nodes themselves report in GET /v1/cluster, and not those in the map."""
@@ -26,4 +28,4 @@ def flaws(view: dict[str, Any]) -> Iterator[str]:
         held = [len(node["replicas"]) for node in active]
         led = [sum(replica["leader"] == node["id"] for replica in node["replicas"]) for node in active]
         if sum(led) != len(holders) or max(held) - min(held) > 1 or max(led) - min(led) > 1:
-            yield f"the active nodes hold {held} and lead {led} of {len(holders)} groups"
+            yield f"{UNEVEN} {held} and lead {led} of {len(holders)} groups"

@@ -55,6 +55,8 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault]]] = [
     ("P19", "shown with other", [read(1.1, "good", total=6)]),
     ("P19", "a call differs", [entry("good", "capture", 5, contents={"amount": 6})]),
     ("P19", "book without", [entry("bad", "book", 5)]),
+    ("P19", "book without", [entry("bad", "book", 5, received=3.2)]),
+    ("P19", "reserve without", [entry("bad", "reserve", 5)]),
     ("P21", "many calls", [entry("slow", "authorize", 20, executed=False, result="refused")] * 2),
     ("P22", "a healthy order", [Fault("poison", 10, 12, False)]),
     ("P23", "a shard stalled", [Fault("SIGKILL", 2, 9, True)]),

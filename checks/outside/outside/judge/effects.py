@@ -101,11 +101,10 @@ def calls_are_as_ordered(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P19", same, "a call differs from the order", order.intent, entry)
         for step, needs in (("reserve", ["authorize"]), ("book", ["authorize", "reserve"]), ("capture", list(UNDO))):
             for entry, _ in order.effects[step]:
+                # A cancellation may void the hold while the warehouse sits on a reservation, but not on a booking.
+                at = entry.received if step == "reserve" else entry.at
                 covered = all(
-                    any(
-                        done.entry.at <= entry.at + CLOCK_SLACK_S and entry.at < done.until
-                        for done in order.effects[need]
-                    )
+                    any(done.entry.at <= at + CLOCK_SLACK_S and at < done.until for done in order.effects[need])
                     for need in needs
                 )
                 verdicts.expect("P19", covered, f"{step} without a live {' and '.join(needs)}", *order.entries)
