@@ -9,6 +9,7 @@
 
   <modules>
     <module>platform</module>
+    <module>certs</module>
     <module>transport</module>
     <module>testkit</module>
     <module>storage</module>
@@ -83,6 +84,11 @@
         <groupId>com.nimbusds</groupId>
         <artifactId>nimbus-jose-jwt</artifactId>
         <version>10.10</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>io.microraft</groupId>

@@ -34,7 +34,7 @@ public class StoreLoad {
                 .map(each -> new InetSocketAddress("127.0.0.1", Integer.parseInt(args[1]) + each))
                 .toList();
         loop = new NettyLoop("loop");
-        PeerNetwork network = new PeerNetwork(loop, node, addresses.get(node), addresses, "load", "an experiment's secret");
+        PeerNetwork network = new PeerNetwork(loop, node, addresses.get(node), addresses, "load", "an experiment's secret", null);
         loop.execute(() -> {
             Stores stores = new DiskStores(loop, loop.ticker(), network, node, Path.of(args[2]), RANDOM).stores();
             for (int shard = 0; shard < Integer.parseInt(args[3]); shard++) {

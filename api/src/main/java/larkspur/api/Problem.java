@@ -28,6 +28,7 @@ final class Problem extends RuntimeException {
             Map.entry(414, "URI Too Long"),
             Map.entry(415, "Unsupported Media Type"),
             Map.entry(422, "Unprocessable Content"),
+            Map.entry(426, "Upgrade Required"),
             Map.entry(431, "Request Header Fields Too Large"),
             Map.entry(500, "Internal Server Error"),
             Map.entry(503, "Service Unavailable"));
@@ -67,8 +68,13 @@ final class Problem extends RuntimeException {
     }
 
     static Problem unreadable(int status, String cause) {
-        return new Problem(
-                status, status == 400 ? "invalid_request" : status == 408 ? "request_timeout" : "too_large", cause);
+        String code = switch (status) {
+            case 400 -> "invalid_request";
+            case 408 -> "request_timeout";
+            case 426 -> "tls_required";
+            default -> "too_large";
+        };
+        return new Problem(status, code, cause);
     }
 
     static Problem of(Cluster.Undecided undecided) {

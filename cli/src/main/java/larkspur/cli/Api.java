@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -19,6 +18,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import larkspur.transport.TlsTrouble;
+import larkspur.transport.Trust;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
@@ -30,16 +31,12 @@ final class Api {
     /** Longer than an election, during which a shard answers 503. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .connectTimeout(PROBE_TIMEOUT)
-            .build();
-
     private final List<URI> nodes;
     private final String key;
+    private final Trust trust;
 
-    Api(List<URI> nodes, String key) {
+    Api(List<URI> nodes, String key, Trust trust) {
+        this.trust = trust;
         this.nodes = new ArrayList<>(nodes);
         this.key = key;
     }
@@ -75,7 +72,7 @@ final class Api {
                 try {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey);
-                    var answer = HTTP.send(authorized(request), BodyHandlers.ofString());
+                    var answer = trust.blockingClient().send(authorized(request), BodyHandlers.ofString());
                     if (answer.statusCode() != 503) {
                         return answer;
                     }
@@ -102,24 +99,31 @@ final class Api {
 
     /** One read, with the key and with no retry. Empty unless it answers 200. */
     Optional<JsonNode> peek(URI url) {
-        return probe(authorized(request("GET", url, "", PROBE_TIMEOUT))).map(Api::json);
+        return probe(trust, authorized(request("GET", url, "", PROBE_TIMEOUT))).map(Api::json);
     }
 
     /** Whether a read that needs no key answers 200. */
     static boolean isOk(URI url) {
-        return probe(request("GET", url, "", PROBE_TIMEOUT).build()).isPresent();
+        return isOk(url, Trust.SYSTEM);
+    }
+
+    static boolean isOk(URI url, Trust trust) {
+        return probe(trust, request("GET", url, "", PROBE_TIMEOUT).build()).isPresent();
     }
 
     /** Sets one of a simulator's controls. */
     static void put(URI url, String body) throws IOException, InterruptedException {
-        var answer = HTTP.send(request("PUT", url, body, TIMEOUT).build(), BodyHandlers.ofString());
+        var answer = Trust.SYSTEM
+                .blockingClient()
+                .send(request("PUT", url, body, TIMEOUT).build(), BodyHandlers.ofString());
         if (answer.statusCode() / 100 != 2) {
             throw new Failure(problem(answer));
         }
     }
 
-    private static Optional<HttpResponse<String>> probe(HttpRequest request) {
-        return HTTP.sendAsync(request, BodyHandlers.ofString())
+    private static Optional<HttpResponse<String>> probe(Trust trust, HttpRequest request) {
+        return trust.blockingClient()
+                .sendAsync(request, BodyHandlers.ofString())
                 .thenApply(answer -> Optional.of(answer).filter(_ -> answer.statusCode() == 200))
                 .exceptionally(_ -> Optional.empty())
                 .join();
@@ -165,7 +169,8 @@ final class Api {
         return switch (e) {
             case ConnectException _ -> "can't be reached";
             case HttpTimeoutException _ -> "timed out";
-            case IOException other -> "failed with " + Larkspur.describe(other);
+            case IOException other ->
+                TlsTrouble.of(other).map("failed: "::concat).orElse("failed with " + Larkspur.describe(other));
         };
     }
 }

@@ -26,7 +26,7 @@ record ClusterFile(
         @JsonProperty(required = true) List<Entry> nodes,
         List<Entry> simulators,
         @JsonProperty(required = true) ClusterPlan settings) {
-    static final int FORMAT = 2;
+    static final int FORMAT = 3;
 
     /** A process. Its {@code pid} is the one that {@code up} last saw. */
     record Entry(URI url, @Nullable Long pid, String dataDir, String log, List<String> command) {}

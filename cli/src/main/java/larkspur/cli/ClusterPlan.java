@@ -24,9 +24,16 @@ import larkspur.node.NodeSettings;
  * @param members the numbers of the nodes that should be running
  * @param peerHost the address by which nodes know each other
  * @param nodeOptions further options of {@code larkspur node}, by flag, as they were typed
+ * @param tls whether nodes and simulators speak TLS
  */
 record ClusterPlan(
-        int founders, List<Integer> members, int port, int shards, String peerHost, Map<String, String> nodeOptions) {
+        int founders,
+        List<Integer> members,
+        int port,
+        int shards,
+        String peerHost,
+        Map<String, String> nodeOptions,
+        boolean tls) {
     static final String HOST = "127.0.0.1";
     static final int PORTS = 2 * NodeSettings.PEER_PORT_OFFSET;
     static final int MAX_NODES = NodeSettings.PEER_PORT_OFFSET - 2;
@@ -42,7 +49,8 @@ record ClusterPlan(
 
     static ClusterPlan founding(int nodes, int port, int shards, String peerHost, Map<String, String> nodeOptions) {
         requireCount(nodes);
-        return new ClusterPlan(nodes, IntStream.range(0, nodes).boxed().toList(), port, shards, peerHost, nodeOptions);
+        return new ClusterPlan(
+                nodes, IntStream.range(0, nodes).boxed().toList(), port, shards, peerHost, nodeOptions, false);
     }
 
     static void requireCount(int nodes) {
@@ -82,6 +90,10 @@ record ClusterPlan(
         return withMembers(members.stream().filter(member -> member != node));
     }
 
+    ClusterPlan withTls(boolean wanted) {
+        return new ClusterPlan(founders, members, port, shards, peerHost, nodeOptions, wanted);
+    }
+
     String peer(int node) {
         return peerHost + ":" + peerPort(node);
     }
@@ -99,14 +111,14 @@ record ClusterPlan(
     }
 
     URI shopUrl() {
-        return url(NodeSettings.PEER_PORT_OFFSET - 1);
+        return withTls(false).url(NodeSettings.PEER_PORT_OFFSET - 1);
     }
 
     URI url(int offset) {
-        return URI.create("http://" + HOST + ":" + (port + offset));
+        return URI.create((tls ? "https://" : "http://") + HOST + ":" + (port + offset));
     }
 
     private ClusterPlan withMembers(Stream<Integer> numbers) {
-        return new ClusterPlan(founders, numbers.toList(), port, shards, peerHost, nodeOptions);
+        return new ClusterPlan(founders, numbers.toList(), port, shards, peerHost, nodeOptions, tls);
     }
 }

@@ -52,7 +52,7 @@ final class DownCommand implements Callable<Integer> {
 
         ClusterFile cluster = ClusterFile.read(dir)
                 .orElseThrow(() -> new Failure("no cluster in " + dir + ": it has no cluster.json"));
-        var readiness = new Readiness(cluster.settings(), cluster.operatorKey());
+        var readiness = new LocalCluster(dir, cluster.settings(), Optional.of(cluster)).readiness();
         for (ClusterFile.Entry node : cluster.nodes()) {
             if (readiness.answers(node.url())) {
                 throw new Failure("the node at " + node.url()

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import larkspur.certs.CertsCommand;
 import larkspur.load.DurationConverter;
 import larkspur.load.LoadCommand;
 import larkspur.node.DeclaredGone;
@@ -55,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             VerifyCommand.class,
             ChaosCommand.class,
             NodeCommand.class,
+            CertsCommand.class,
             SimulateCommand.class,
             ShopCommand.class,
             CommandLine.HelpCommand.class

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,7 +17,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.certs.Authority;
 import larkspur.node.NodeCommand;
+import larkspur.transport.Trust;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes and simulators that live in one folder of this machine. */
 final class LocalCluster {
@@ -30,6 +34,7 @@ final class LocalCluster {
     private final String tokenKey;
     private final String clusterSecret;
     private ClusterPlan plan;
+    private @Nullable Trust trust;
 
     /** Keeps the secrets of the stored cluster, if there is one. */
     LocalCluster(Path dir, ClusterPlan plan, Optional<ClusterFile> stored) {
@@ -54,7 +59,32 @@ final class LocalCluster {
     }
 
     Api api() {
-        return new Api(plan.nodeUrls(), operatorKey);
+        return new Api(plan.nodeUrls(), operatorKey, trust());
+    }
+
+    Readiness readiness() {
+        return new Readiness(plan, operatorKey, trust());
+    }
+
+    Optional<Path> ca() {
+        return Optional.of(Authority.file(dir.resolve("tls"))).filter(_ -> plan.tls());
+    }
+
+    private Path tlsDir() {
+        return dir.resolve("tls").resolve(ClusterPlan.HOST);
+    }
+
+    private Trust trust() {
+        if (trust == null) {
+            trust = Trust.of(ca().orElse(null));
+        }
+        return trust;
+    }
+
+    /** The options, and for a cluster with TLS this one too. */
+    private List<String> withTls(String flag, Path value, String... options) {
+        return Stream.concat(Stream.of(options), Stream.of(flag + "=" + value).filter(_ -> plan.tls()))
+                .toList();
     }
 
     /** Lets {@code node} itself judge its options, before anything is stored or started. */
@@ -75,8 +105,16 @@ final class LocalCluster {
      * @return the members that it started
      */
     List<Member> up(PrintWriter out) throws IOException, InterruptedException {
+        if (plan.tls() && Files.notExists(tlsDir().resolve("cert.pem"))) {
+            Instant now = Instant.now();
+            new Authority(dir.resolve("tls"))
+                    .issue(
+                            List.of(ClusterPlan.HOST, "localhost"),
+                            now,
+                            now.plus(Duration.ofDays(Authority.DEFAULT_DAYS)));
+        }
         forgetGone();
-        var asked = new Readiness(plan, operatorKey);
+        var asked = readiness();
         List<Member> running =
                 members().filter(member -> member.process().isPresent()).toList();
         List<Member> absent = members()
@@ -104,8 +142,8 @@ final class LocalCluster {
                     startup.start(member);
                 }
             }
-            require(() -> new Readiness(plan, operatorKey).obstacleToOrders(), startup);
-            await(() -> new Readiness(plan, operatorKey).nodeCatchingUp(), startup, CATCH_UP_PATIENCE)
+            require(() -> readiness().obstacleToOrders(), startup);
+            await(() -> readiness().nodeCatchingUp(), startup, CATCH_UP_PATIENCE)
                     .ifPresent(
                             url -> out.println(url + " is still catching up. Stop no other node until it is ready."));
             forgetGone().forEach(startup::forget);
@@ -137,7 +175,9 @@ final class LocalCluster {
                 Member.SHOP,
                 url,
                 List.of(url.getPort()),
-                List.of(
+                withTls(
+                        "--ca",
+                        Authority.file(tlsDir()),
                         "shop",
                         "--config=" + secretsFile(),
                         "--port=" + url.getPort(),
@@ -172,7 +212,7 @@ final class LocalCluster {
     }
 
     private Optional<String> silence(int id) {
-        return Api.isOk(plan.url(id).resolve("/healthz"))
+        return Api.isOk(plan.url(id).resolve("/healthz"), trust())
                 ? Optional.empty()
                 : Optional.of("the node at " + plan.url(id) + " does not answer");
     }
@@ -258,6 +298,7 @@ final class LocalCluster {
                                     + list(IntStream.range(0, plan.founders()).mapToObj(plan::peer))
                             : "--peer=" + plan.peer(id));
         }
+        ca().ifPresent(ca -> options.addAll(List.of("--tls-dir=" + tlsDir(), "--provider-ca=" + ca)));
         plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
         return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);
     }
@@ -267,7 +308,12 @@ final class LocalCluster {
     }
 
     private Member simulator(String name, URI url) {
-        return new Member(dir, name, url, List.of(url.getPort()), List.of("simulate", name, "--port=" + url.getPort()));
+        return new Member(
+                dir,
+                name,
+                url,
+                List.of(url.getPort()),
+                withTls("--tls-dir", tlsDir(), "simulate", name, "--port=" + url.getPort()));
     }
 
     /** Other users can read a command line, so nodes read these from a file. */

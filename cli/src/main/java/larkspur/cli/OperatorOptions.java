@@ -27,7 +27,7 @@ final class OperatorOptions {
     private boolean json;
 
     Api api() {
-        return new Api(cluster.nodes(), cluster.operatorKey());
+        return new Api(cluster.nodes(), cluster.operatorKey(), cluster.trust());
     }
 
     /** Standard output gets the result and nothing else. */

@@ -6,16 +6,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import larkspur.platform.Buckets;
+import larkspur.transport.Trust;
 
 /** Asks a starting cluster how far it has come, without placing an order. */
 final class Readiness {
     private final ClusterPlan plan;
     private final Api api;
+    private final Trust trust;
     private final Map<Integer, String> customerOfUnheardShard = new HashMap<>();
 
-    Readiness(ClusterPlan plan, String operatorKey) {
+    Readiness(ClusterPlan plan, String operatorKey, Trust trust) {
+        this.trust = trust;
         this.plan = plan;
-        api = new Api(plan.nodeUrls(), operatorKey);
+        api = new Api(plan.nodeUrls(), operatorKey, trust);
         for (int n = 0; customerOfUnheardShard.size() < plan.shards(); n++) {
             String customer = "readiness-" + n;
             customerOfUnheardShard.putIfAbsent(Buckets.shardOf(Buckets.of(customer), plan.shards()), customer);
@@ -30,7 +33,7 @@ final class Readiness {
     /** A read is linearizable, so a shard that answers one has a leader and a majority. */
     Optional<String> obstacleToOrders() {
         for (URI simulator : List.of(plan.paymentUrl(), plan.warehouseUrl())) {
-            if (!Api.isOk(simulator.resolve("/sim/stats"))) {
+            if (!Api.isOk(simulator.resolve("/sim/stats"), trust)) {
                 return Optional.of("the simulator at " + simulator + " does not answer");
             }
         }
@@ -53,7 +56,7 @@ final class Readiness {
 
     Optional<String> nodeCatchingUp() {
         return plan.nodeUrls().stream()
-                .filter(node -> !Api.isOk(node.resolve("/readyz")))
+                .filter(node -> !Api.isOk(node.resolve("/readyz"), trust))
                 .map(URI::toString)
                 .findFirst();
     }

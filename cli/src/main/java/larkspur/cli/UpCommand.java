@@ -54,6 +54,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--shards", paramLabel = "N", description = "Default: " + ClusterSettings.DEFAULT_SHARDS + ".")
     private @Nullable Integer shards;
 
+    @Option(names = "--tls", description = "For a new cluster: speak TLS throughout, with a CA of its own in D/tls.")
+    private boolean tls;
+
     @Option(names = "--backlog-limit", paramLabel = "N", description = "Unsettled orders. Default: 5000000.")
     private @Nullable String backlogLimit;
 
@@ -125,16 +128,20 @@ final class UpCommand implements Callable<Integer> {
 
     private ClusterPlan fresh() {
         return ClusterPlan.founding(
-                requireNonNullElse(nodes, DEFAULT_NODES),
-                requireNonNullElse(port, DEFAULT_PORT),
-                requireNonNullElse(shards, ClusterSettings.DEFAULT_SHARDS),
-                ClusterPlan.HOST,
-                nodeOptions(Map.of()));
+                        requireNonNullElse(nodes, DEFAULT_NODES),
+                        requireNonNullElse(port, DEFAULT_PORT),
+                        requireNonNullElse(shards, ClusterSettings.DEFAULT_SHARDS),
+                        ClusterPlan.HOST,
+                        nodeOptions(Map.of()))
+                .withTls(tls);
     }
 
     private ClusterPlan revised(ClusterPlan before) throws IOException {
         if (nodes != null) {
             Resizing.check(before, nodes);
+        }
+        if (tls && !before.tls()) {
+            throw new Failure("the cluster in %s was made without --tls. Use another --dir".formatted(dir));
         }
         if (shards != null && shards != before.shards()) {
             throw new Failure("the data in %s is divided into %d shards, which can't be changed. Use another --dir"
@@ -155,7 +162,8 @@ final class UpCommand implements Callable<Integer> {
                 requireNonNullElse(port, before.port()),
                 before.shards(),
                 before.peerHost(),
-                nodeOptions(before.nodeOptions()));
+                nodeOptions(before.nodeOptions()),
+                before.tls());
     }
 
     private Map<String, String> nodeOptions(Map<String, String> stored) {
@@ -186,6 +194,7 @@ final class UpCommand implements Callable<Integer> {
                         started.stream().anyMatch(member::isSameAs) ? "started" : "already running"));
         table.print(out);
         out.println("Orders are accepted. The keys are in " + ClusterFile.in(dir));
+        cluster.ca().ifPresent(ca -> out.println("Have curl and your browser trust " + ca));
     }
 
     /** Orders are accepted without the demo shop, so its failure is not the command's. */

@@ -19,8 +19,8 @@ class MembershipIT {
     Path dir;
 
     @Test
-    void aClusterGrowsToFiveAndShrinksAgainUnderLoad() throws Exception {
-        try (var cluster = TestCluster.up(dir, "--shards=10")) {
+    void aClusterGrowsToFiveAndShrinksAgainUnderLoadOverTls() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=10", "--tls")) {
             Process load = Run.command("load", "--dir=" + dir, "--rate=50", "--duration=1h")
                     .redirectErrorStream(true)
                     .redirectOutput(dir.resolve("load.log").toFile())
@@ -44,6 +44,8 @@ class MembershipIT {
                 assertThat(load.waitFor(Run.PATIENCE)).isTrue();
             }
             cluster.run("verify").succeeded();
+            Run.larkspur("status", "--url=" + cluster.url(0), "--operator-key=any")
+                    .failedWith("not signed by a CA that is trusted");
 
             assertThat(cluster.run("up", "--nodes=4").succeeded().out()).contains("Node 3 has joined");
             assertThat(states(cluster)).containsExactly("active", "active", "active", "active", "drained");

@@ -111,6 +111,9 @@ class NodeOptionsTest {
             listen=0.0.0.0 # everywhere        | the comment after 'listen'
             retry-budget=soon                  | 'soon' is not a duration
             retry-budget=0s                    | --retry-budget must be more than zero
+            listen=0.0.0.0                     | --tls-dir, which `larkspur certs` makes, or --allow-plaintext
+            listen=::                          | or --allow-plaintext
+            tls-dir=/etc/larkspur/tls          | write https:// in place of http://a:8080
             shards=0                           | --shards must be 1 to 65536
             backlog-limit=2                    | --backlog-limit must be at least 24
             backlog-limit=5,5                  | '5,5' is not a whole number
@@ -124,6 +127,19 @@ class NodeOptionsTest {
         assertThatThrownBy(() -> settings(FILE + line, Map.of()))
                 .isInstanceOf(ParameterException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void listeningWidelyTakesTlsOrPlainWords() throws IOException {
+        String wide = FILE + "listen=0.0.0.0\n";
+        String secure = wide.replace("http:", "https:");
+
+        assertThat(settings(wide + "allow-plaintext=true", Map.of()).listen()).isEqualTo("0.0.0.0");
+        assertThat(settings(secure + "tls-dir=tls", Map.of()).profile().getUrl())
+                .isEqualTo("https://b:8080");
+        assertThatThrownBy(() -> settings(wide + "allow-plaintext=false", Map.of()))
+                .hasMessageContaining("unencrypted");
+        assertThatThrownBy(() -> settings(secure, Map.of())).hasMessageContaining("https://a:8080 needs --tls-dir");
     }
 
     @Test

@@ -4,8 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import larkspur.cli.Storefront.Basket;
 import org.junit.jupiter.api.AfterAll;
@@ -23,7 +30,7 @@ class OrdersIT {
 
     @BeforeAll
     static void up(@TempDir Path dir) throws Exception {
-        cluster = TestCluster.up(dir);
+        cluster = TestCluster.up(dir, Map.of("LARKSPUR_LOG_LEVEL", "DEBUG"), "--drill-poison-customer=poisoned");
         shop = cluster.storefront(0);
     }
 
@@ -113,6 +120,85 @@ class OrdersIT {
                         () -> assertThat(cluster.warehouse().executed(order)).containsExactly("reserve", "release"));
         assertThat(cluster.payment().executed(order)).containsExactly("authorize", "void");
         assertThat(cluster.warehouse().stock("VASE-1")).isEqualTo(5);
+    }
+
+    /** The payment tokens all hold one word. Logs are at DEBUG, and hold the other tests' orders too. */
+    @Test
+    void noTokenOrKeyIsInAnyAnswerLogOrMetric() throws Exception {
+        String storefrontKey = cluster.file().path("storefront_key").asString();
+        String operatorKey = cluster.file().path("operator_key").asString();
+        String good = new Basket("TEAPOT-1", "tok_sesame", "12345").json();
+        List<String> seen = new ArrayList<>();
+
+        JsonNode charged = shop.place("erin", new Basket("TEAPOT-1", "tok_sesame", "12345"));
+        JsonNode stuck = shop.place("poisoned", new Basket("TEAPOT-1", "tok_sesame", "12345"));
+        seen.addAll(List.of(charged.toString(), stuck.toString()));
+        seen.add(shop.awaitField(charged, "charge", "charged").toString());
+        seen.add(shop.awaitField(stuck, "status", "stuck").toString());
+        seen.add(rejected(new Basket("TEAPOT-1", "tok_decline_sesame", "12345"), "payment_declined")
+                .toString());
+        for (String body : List.of(
+                good,
+                good.replace("tok_sesame", "tok_sesame_2"),
+                good.replace("\"tok_sesame\"", "tok_sesame"),
+                good.replace("\"tok_sesame\"", "[\"tok_sesame\"]"),
+                good.replace("tok_sesame", "tok_sesame".repeat(500)),
+                good.replace("tok_sesame", "tok_sesame\n"),
+                good.replace("payment_token", "paymentToken"),
+                good.substring(0, good.indexOf("sesame") + 6))) {
+            seen.add(ask("/v1/customers/erin/orders", storefrontKey, body));
+        }
+        String letter =
+                cluster.api().get("/v1/dead-letters").at("/dead_letters/0/id").stringValue();
+        for (String key : List.of(operatorKey, storefrontKey, "wrong_sesame")) {
+            for (String path : List.of(
+                    "/v1/customers/erin/orders",
+                    "/v1/dead-letters",
+                    "/v1/dead-letters/" + Api.escape(letter),
+                    "/v1/actions",
+                    "/v1/cluster",
+                    "/v1/nodes",
+                    "/v1/topology",
+                    "/metrics")) {
+                seen.add(ask(path, key, ""));
+            }
+        }
+        try (var logs = Files.list(cluster.dir().resolve("logs"))) {
+            for (Path log : logs.toList()) {
+                seen.add(Files.readString(log));
+            }
+        }
+
+        String all = String.join("\n", seen);
+        assertThat(all).contains("key_reused", "unauthorized", "forbidden", "# TYPE", " DEBUG ", letter);
+        for (String secret : List.of(
+                "sesame",
+                "tok_123",
+                storefrontKey,
+                operatorKey,
+                cluster.file().path("token_key").asString(),
+                cluster.file().path("cluster_secret").asString())) {
+            assertThat(all.lines()).filteredOn(line -> line.contains(secret)).isEmpty();
+        }
+    }
+
+    /** Every node's headers and body. With a body it is a POST. */
+    private static String ask(String path, String key, String body) throws Exception {
+        var answers = new StringBuilder();
+        for (int node = 0; node < TestCluster.NODES; node++) {
+            var request = HttpRequest.newBuilder(cluster.url(node).resolve(path))
+                    .method(body.isEmpty() ? "GET" : "POST", BodyPublishers.ofString(body))
+                    .headers(
+                            "Authorization",
+                            "Bearer " + key,
+                            "Idempotency-Key",
+                            "one",
+                            "Content-Type",
+                            "application/json");
+            var answer = cluster.trust().blockingClient().send(request.build(), BodyHandlers.ofString());
+            answers.append(answer.headers().map()).append(answer.body());
+        }
+        return answers.toString();
     }
 
     private static JsonNode rejected(Basket basket, String reason) {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import larkspur.transport.Trust;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster of real processes for a test, driven only by what users have: the commands, cluster.json and HTTP. */
@@ -22,9 +24,16 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs {@code up} on free ports, with these further options. */
     static TestCluster up(Path dir, String... options) throws IOException, InterruptedException {
-        var cluster = new TestCluster(dir);
-        cluster.run(with(options, "up", "--port=" + ClusterPlan.freePorts())).succeeded();
-        return cluster;
+        return up(dir, Map.of(), options);
+    }
+
+    /** Its processes inherit these variables. */
+    static TestCluster up(Path dir, Map<String, String> variables, String... options)
+            throws IOException, InterruptedException {
+        var command = Run.command(with(options, "up", "--dir=" + dir, "--port=" + ClusterPlan.freePorts()));
+        command.environment().putAll(variables);
+        Run.of(command, "").succeeded();
+        return new TestCluster(dir);
     }
 
     Path dir() {
@@ -90,8 +99,12 @@ final class TestCluster implements AutoCloseable {
         await().atMost(Run.PATIENCE).until(() -> Api.isOk(readyz));
     }
 
+    Trust trust() {
+        return Trust.of(file().at("/settings/tls").asBoolean() ? dir.resolve("tls/ca.pem") : null);
+    }
+
     Api api() {
-        return new Api(List.of(url(0)), file().path("operator_key").asString());
+        return new Api(List.of(url(0)), file().path("operator_key").asString(), trust());
     }
 
     /** Until no node takes the payment provider for down. */

@@ -14,6 +14,7 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -49,10 +50,15 @@ public final class OrderClient implements AutoCloseable {
 
     /** Takes the URLs of some nodes, of which one must be up. It learns the others from that one. */
     public static OrderClient connect(List<URI> nodes, String storefrontKey) {
+        return connect(nodes, storefrontKey, Trust.SYSTEM);
+    }
+
+    /** Likewise, for {@code https} URLs of a cluster that has a CA of its own: {@code Trust.of(Path.of("ca.pem"))}. */
+    public static OrderClient connect(List<URI> nodes, String storefrontKey, Trust trust) {
         ApiRequests requests = new ApiRequests(storefrontKey);
         NettyLoop loop = new NettyLoop("larkspur-client", WRITE_GAP);
         try {
-            return new OrderClient(loop, requests, Router.connect(loop, nodes, requests));
+            return new OrderClient(loop, requests, Router.connect(loop, nodes, trust, requests));
         } catch (RuntimeException e) {
             loop.close();
             throw e;

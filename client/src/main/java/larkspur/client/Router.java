@@ -13,6 +13,7 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
 
 /**
  * Sends a customer's request to the node that leads their shard, and sends the very same request again until it is decided
@@ -42,17 +43,17 @@ public final class Router implements AutoCloseable {
      *
      * @throws ClientException if none does, or the key is wrong
      */
-    public static Router connect(NettyLoop loop, List<URI> nodes, ApiRequests requests) {
+    public static Router connect(NettyLoop loop, List<URI> nodes, Trust trust, ApiRequests requests) {
         List<String> seeds =
                 nodes.stream().map(URI::toString).map(Server::checked).toList();
         List<String> failures = new ArrayList<>();
         for (String node : seeds) {
             CompletableFuture<HttpClient.Result> answer = new CompletableFuture<>();
-            try (Http2Client connection = new Http2Client(loop, URI.create(node))) {
+            try (Http2Client connection = new Http2Client(loop, URI.create(node), trust)) {
                 loop.execute(() -> connection.send(requests.topology(), TIMEOUT, answer::complete));
                 Optional<Topology> map = Topology.of(answer.join());
                 if (map.isPresent()) {
-                    return new Router(loop, new Routes(loop, seeds, requests.topology(), map.get()));
+                    return new Router(loop, new Routes(loop, trust, seeds, requests.topology(), map.get()));
                 }
             }
             Problem problem = Problem.of(answer.join());

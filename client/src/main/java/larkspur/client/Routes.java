@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
 
 /** Chooses a node for each request: by the map, which it keeps fresh, and around nodes that are down. It lives on the loop. */
 final class Routes {
@@ -19,6 +20,7 @@ final class Routes {
     private static final Duration MAP_TIMEOUT = Duration.ofSeconds(2);
 
     private final NettyLoop loop;
+    private final Trust trust;
     private final List<String> seeds;
     private final HttpRequest mapRequest;
     private final Map<String, Server> servers = new HashMap<>();
@@ -28,8 +30,9 @@ final class Routes {
     private boolean hurried;
     private boolean closed;
 
-    Routes(NettyLoop loop, List<String> seeds, HttpRequest mapRequest, Topology topology) {
+    Routes(NettyLoop loop, Trust trust, List<String> seeds, HttpRequest mapRequest, Topology topology) {
         this.loop = loop;
+        this.trust = trust;
         this.seeds = seeds;
         this.mapRequest = mapRequest;
         this.topology = topology;
@@ -48,7 +51,7 @@ final class Routes {
     }
 
     Server server(String node) {
-        return servers.computeIfAbsent(node, url -> new Server(loop, url));
+        return servers.computeIfAbsent(node, url -> new Server(loop, url, trust));
     }
 
     boolean usable(String node) {

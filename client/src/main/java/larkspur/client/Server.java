@@ -9,6 +9,8 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
+import larkspur.transport.Urls;
 
 /**
  * The connection to one node, and whether the node is up. A failed request alone doesn't move traffic, which would spread an
@@ -22,6 +24,7 @@ final class Server {
 
     private final NettyLoop loop;
     private final URI url;
+    private final Trust trust;
     private Http2Client connection;
     private int open;
     private long answers;
@@ -30,17 +33,17 @@ final class Server {
     private boolean probing;
     private boolean down;
 
-    Server(NettyLoop loop, String url) {
+    Server(NettyLoop loop, String url, Trust trust) {
+        this.trust = trust;
         this.loop = loop;
         this.url = URI.create(url);
-        this.connection = new Http2Client(loop, this.url);
+        this.connection = new Http2Client(loop, this.url, trust);
         this.silentSinceNanos = loop.nanoTime();
     }
 
     /** Throws an {@code IllegalArgumentException} unless a server can be made of it. */
     static String checked(String url) {
-        URI parsed = URI.create(url);
-        if (!"http".equalsIgnoreCase(parsed.getScheme()) || parsed.getHost() == null || parsed.getPort() > 0xffff) {
+        if (!Urls.isHttp(URI.create(url))) {
             throw new IllegalArgumentException("'" + url + "' is not an address like http://10.0.0.1:8080");
         }
         return url;
@@ -101,7 +104,7 @@ final class Server {
     /** A machine that lost power resets no connection. Its requests can go elsewhere now, rather than when they time out. */
     private void abandonRequests() {
         Http2Client silent = connection;
-        connection = new Http2Client(loop, url);
+        connection = new Http2Client(loop, url, trust);
         silent.close();
     }
 }

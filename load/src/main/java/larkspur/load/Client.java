@@ -11,6 +11,7 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
 
 /** For all but shopping: a loop with a connection to each server that it has called. Any thread may use it. */
 final class Client implements AutoCloseable {
@@ -19,10 +20,16 @@ final class Client implements AutoCloseable {
 
     private final Map<String, Http2Client> connections = new ConcurrentHashMap<>();
 
+    private final Trust trust;
+
+    Client(Trust trust) {
+        this.trust = trust;
+    }
+
     CompletableFuture<HttpClient.Result> ask(String server, HttpRequest request, Duration timeout) {
         CompletableFuture<HttpClient.Result> result = new CompletableFuture<>();
         loop.execute(() -> connections
-                .computeIfAbsent(server, url -> new Http2Client(loop, URI.create(url)))
+                .computeIfAbsent(server, url -> new Http2Client(loop, URI.create(url), trust))
                 .send(request, timeout, result::complete));
         return result;
     }

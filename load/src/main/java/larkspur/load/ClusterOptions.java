@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import larkspur.transport.Trust;
+import larkspur.transport.Urls;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -31,6 +33,12 @@ public final class ClusterOptions {
 
     @Option(names = "--url", paramLabel = "URL", split = ",", description = "A node, instead of --dir. Repeatable.")
     private @Nullable List<String> urls;
+
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            description = "The CA of https URLs. Default: D/tls/ca.pem, or the JDK's.")
+    private @Nullable Path ca;
 
     @Option(names = "--storefront-key", paramLabel = "KEY", description = "Or set LARKSPUR_STOREFRONT_KEY.")
     private @Nullable String storefrontKey;
@@ -92,9 +100,19 @@ public final class ClusterOptions {
                 : Objects.requireNonNullElse(dir, Path.of("")).resolve("histories");
     }
 
+    public Trust trust() {
+        Path own = dir == null ? null : dir.resolve("tls/ca.pem");
+        try {
+            return Trust.of(ca == null && own != null && Files.exists(own) ? own : ca);
+        } catch (IllegalArgumentException e) {
+            throw refusal("--ca: " + e.getMessage());
+        }
+    }
+
     /** Everything at once. */
     public Target target() {
-        return new Target(nodes(), storefrontKey(), operatorKey(), paymentUrls(), warehouseUrls(), historyDir());
+        return new Target(
+                nodes(), storefrontKey(), operatorKey(), paymentUrls(), warehouseUrls(), historyDir(), trust());
     }
 
     private String key(@Nullable String flag, String field, String variable) {
@@ -147,12 +165,11 @@ public final class ClusterOptions {
     private URI url(String typed) {
         String text = typed.strip();
         try {
-            URI url = new URI(text.contains("://") ? text : "http://" + text).parseServerAuthority();
-            if ("http".equalsIgnoreCase(url.getScheme())
-                    && url.getHost() != null
-                    && url.getPort() <= 0xffff
-                    && url.getPath().matches("/*")) {
-                return new URI("http", null, url.getHost(), url.getPort() < 0 ? 80 : url.getPort(), null, null, null);
+            URI url = new URI(text.contains("://") ? text : (ca == null ? "http://" : "https://") + text)
+                    .parseServerAuthority();
+            if (Urls.isHttp(url) && url.getPath().matches("/*")) {
+                return new URI(
+                        Urls.hasTls(url) ? "https" : "http", null, url.getHost(), Urls.port(url), null, null, null);
             }
             throw new URISyntaxException(text, "Expected http, a host and a port");
         } catch (URISyntaxException _) {

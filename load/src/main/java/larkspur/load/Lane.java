@@ -20,7 +20,9 @@ record Lane(Part customers, NettyLoop loop, Router router) {
         NettyLoop loop = new NettyLoop("load-" + customers.number());
         try {
             return new Lane(
-                    customers, loop, Router.connect(loop, target.nodes(), new ApiRequests(target.storefrontKey())));
+                    customers,
+                    loop,
+                    Router.connect(loop, target.nodes(), target.trust(), new ApiRequests(target.storefrontKey())));
         } catch (ClientException e) {
             loop.close();
             throw e;

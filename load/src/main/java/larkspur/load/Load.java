@@ -99,7 +99,7 @@ public final class Load {
         }));
         Schedule schedule = new Schedule(workload);
         List<Lane> lanes = new ArrayList<>();
-        try (Client control = new Client()) {
+        try (Client control = new Client(target.trust())) {
             double requests = schedule.highestRate()
                     * (1 + workload.reads().perOrder())
                     / options.part().of();
@@ -126,7 +126,7 @@ public final class Load {
     /** Both keys can read, so each is tried on what only it may do. An order without a body places nothing. */
     private Topology discover(Client control) {
         ApiRequests api = new ApiRequests(target.storefrontKey());
-        try (Router router = Router.connect(control.loop, target.nodes(), api)) {
+        try (Router router = Router.connect(control.loop, target.nodes(), target.trust(), api)) {
             requireKey("storefront", control, router, api.place("load", "", new byte[0]));
             requireKey(
                     "operator",

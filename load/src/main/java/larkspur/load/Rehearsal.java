@@ -15,6 +15,7 @@ import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
 
 /**
  * Runs the load's own code against a stand-in in this process until the JVM has compiled it. Without this a load is hundreds
@@ -51,7 +52,7 @@ final class Rehearsal {
                         serving, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 1 << 16, standIn)) {
             url.complete("http://127.0.0.1:" + server.address().getPort());
             ApiRequests api = new ApiRequests("rehearsal");
-            try (Router router = Router.connect(shopping, List.of(URI.create(url.join())), api)) {
+            try (Router router = Router.connect(shopping, List.of(URI.create(url.join())), Trust.SYSTEM, api)) {
                 shop(new Lane(Part.WHOLE, shopping, router), api, length, seed);
             }
         }

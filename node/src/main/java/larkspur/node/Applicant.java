@@ -15,6 +15,9 @@ import java.util.Optional;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Welcome;
+import larkspur.transport.HttpServer;
+import larkspur.transport.TlsTrouble;
+import larkspur.transport.Trust;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.databind.DeserializationFeature;
@@ -32,43 +35,38 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int ROUNDS = 60;
 
-    Welcome enter() throws IOException, InterruptedException {
+    Welcome enter(Trust trust) throws IOException, InterruptedException {
         Path file = dataDir.resolve(FILE);
         Optional<Welcome> stored = Files.exists(file) ? open(Files.readAllBytes(file)) : Optional.empty();
         Application.Builder application = Application.newBuilder().setProfile(profile);
         stored.ifPresent(welcome -> application.setNode(welcome.getNode()));
         String trouble = "";
-        try (HttpClient client = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .connectTimeout(CONNECTING)
-                .build()) {
-            for (int round = 0; round < ROUNDS; round++) {
-                for (URI member : members) {
-                    HttpResponse<byte[]> response;
-                    try {
-                        response = ask(client, member, application.build());
-                    } catch (IOException e) {
-                        trouble = member + " did not answer (" + e + ")";
-                        continue;
-                    }
-                    Optional<Welcome> welcome = open(response.body());
-                    if (welcome.isPresent()) {
-                        return welcome.get();
-                    }
-                    trouble = member + " says: " + describe(response);
-                    if (response.statusCode() < 500) {
-                        throw new IOException("Can't join. " + trouble);
-                    }
+        for (int round = 0; round < ROUNDS; round++) {
+            for (URI member : members) {
+                HttpResponse<byte[]> response;
+                try {
+                    response = ask(trust.blockingClient(), member, application.build());
+                } catch (IOException e) {
+                    trouble = member + TlsTrouble.of(e).map(": "::concat).orElse(" did not answer (" + e + ")");
+                    continue;
                 }
-                if (stored.isPresent()) {
-                    LOG.warn("Starting with the settings of the last start, as {}", trouble);
-                    return stored.get();
+                Optional<Welcome> welcome = open(response.body());
+                if (welcome.isPresent()) {
+                    return welcome.get();
                 }
-                if (round == 0) {
-                    LOG.warn("Waiting to join. {}", trouble);
+                trouble = member + " says: " + describe(response);
+                if (response.statusCode() < 500) {
+                    throw new IOException("Can't join. " + trouble);
                 }
-                Thread.sleep(PAUSE);
             }
+            if (stored.isPresent()) {
+                LOG.warn("Starting with the settings of the last start, as {}", trouble);
+                return stored.get();
+            }
+            if (round == 0) {
+                LOG.warn("Waiting to join. {}", trouble);
+            }
+            Thread.sleep(PAUSE);
         }
         throw new IOException("Can't join. " + trouble);
     }
@@ -108,6 +106,9 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     }
 
     private static String describe(HttpResponse<byte[]> response) {
+        if (response.statusCode() == HttpServer.NEEDS_TLS) {
+            return "it speaks only TLS. Give this node --tls-dir and https:// URLs.";
+        }
         return List.of(403, 409, 503).contains(response.statusCode())
                 ? new String(response.body(), UTF_8).lines().findFirst().orElse("")
                 : "status " + response.statusCode() + ". It may not be a Larkspur node.";

@@ -5,6 +5,7 @@ import java.net.URI;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
+import larkspur.transport.Urls;
 
 /** Refuses a setting that can't work, by the name of its option. */
 final class Checks {
@@ -19,11 +20,7 @@ final class Checks {
 
     static void requireHttp(String option, URI url) {
         require(url.getUserInfo() == null, "%s: a URL must not hold a user name or password", option);
-        require(
-                "http".equalsIgnoreCase(url.getScheme()) && url.getHost() != null && url.getPort() <= HIGHEST_PORT,
-                "%s: '%s' is not a URL such as http://10.0.0.1:8080",
-                option,
-                url);
+        require(Urls.isHttp(url), "%s: '%s' is not a URL such as http://10.0.0.1:8080", option, url);
     }
 
     /** Unresolved, since a name may move to a new machine. */

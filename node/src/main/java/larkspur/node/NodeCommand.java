@@ -98,6 +98,9 @@ public final class NodeCommand implements Callable<Integer> {
             description = "The address to bind (default: ${DEFAULT-VALUE}).")
     String listen;
 
+    @Mixin
+    TlsOptions tls = new TlsOptions();
+
     @Option(
             names = "--peers",
             split = LIST,
@@ -230,16 +233,18 @@ public final class NodeCommand implements Callable<Integer> {
         OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
         if (join.isEmpty()) {
             NodeSettings settings = settings();
+            Security security = checked(() -> tls.open(settings.profile()));
             NodeProcess.claimDataDir(settings);
-            NodeProcess.run(settings, News.getDefaultInstance(), archive, diskLimitBytes);
+            NodeProcess.run(settings, security, News.getDefaultInstance(), archive, diskLimitBytes);
         } else {
             Applicant applicant = checked(this::applicant);
-            Welcome welcome = applicant.enter();
+            Security security = checked(() -> tls.open(applicant.profile()));
+            Welcome welcome = applicant.enter(security.members());
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
             NodeProcess.claimDataDir(settings);
             applicant.remember(welcome);
-            NodeProcess.run(settings, welcome.getMap(), archive, diskLimitBytes);
+            NodeProcess.run(settings, security, welcome.getMap(), archive, diskLimitBytes);
         }
         return 0;
     }
@@ -269,6 +274,7 @@ public final class NodeCommand implements Callable<Integer> {
                     callTimeout,
                     repairAfter);
             archiveOptions.check(dataDir);
+            tls.check(listen, "--nodes", urls);
             int number = needed("--id", id);
             return settings(number, NodeSettings.founder(cluster, number, zone()), cluster);
         });
@@ -291,6 +297,8 @@ public final class NodeCommand implements Callable<Integer> {
         }
         join.forEach(member -> Checks.requireNodeUrl("--join", member));
         Checks.requireNodeUrl("--url", url);
+        tls.check(listen, "--url", List.of(url));
+        tls.check(listen, "--join", join);
         String address = peer == null ? NodeSettings.defaultPeer("--url", url) : peer;
         Checks.address("--peer", address);
         Profile profile = Profile.newBuilder()

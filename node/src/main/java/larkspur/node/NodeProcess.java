@@ -30,6 +30,7 @@ import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
+import larkspur.transport.Trust;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +58,12 @@ final class NodeProcess {
      *
      * @param map one that another node has given it, which it uses unless its own is later
      */
-    static void run(NodeSettings settings, News map, Optional<Archive.Setup> archive, OptionalLong diskLimitBytes)
+    static void run(
+            NodeSettings settings,
+            Security security,
+            News map,
+            Optional<Archive.Setup> archive,
+            OptionalLong diskLimitBytes)
             throws InterruptedException {
         NettyLoop loop = new NettyLoop("loop", new Pace());
         PeerNetwork network = new PeerNetwork(
@@ -67,9 +73,10 @@ final class NodeProcess {
                         settings.listen(), peer(settings.profile().getPeer()).getPort()),
                 settings.cluster().peers().stream().map(NodeProcess::peer).toList(),
                 settings.cluster().founding().fingerprint(),
-                settings.clusterSecret());
-        Stores stores = loop.call(
-                () -> start(settings, map, archive, new DiskRoom(settings.dataDir(), diskLimitBytes), loop, network));
+                settings.clusterSecret(),
+                security.identity());
+        Stores stores = loop.call(() -> start(
+                settings, security, map, archive, new DiskRoom(settings.dataDir(), diskLimitBytes), loop, network));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, stores), "stop"));
         LOG.info("Started {}", settings);
         Thread.currentThread().join();
@@ -77,6 +84,7 @@ final class NodeProcess {
 
     private static Stores start(
             NodeSettings settings,
+            Security security,
             News map,
             Optional<Archive.Setup> archive,
             DiskRoom room,
@@ -92,8 +100,8 @@ final class NodeProcess {
                 new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
                 stores,
                 folder.disk(),
-                clients(loop, settings.cluster().paymentUrls()),
-                clients(loop, settings.cluster().warehouseUrls()),
+                clients(loop, security.providers(), settings.cluster().paymentUrls()),
+                clients(loop, security.providers(), settings.cluster().warehouseUrls()),
                 new Strain(() -> loop.lagNanos() > OVERLOAD_LAG.toNanos(), room::isShort, room::isFilling),
                 archive);
         List<Seat> seats = node.directory().atlas().seats();
@@ -102,11 +110,13 @@ final class NodeProcess {
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         archive.ifPresent(_ -> NodeMetrics.show(node.archive(), registry));
+        security.report(registry);
         HttpServer.start(
                 loop,
                 new InetSocketAddress(
                         settings.listen(),
                         URI.create(settings.profile().getUrl()).getPort()),
+                security.identity(),
                 HttpApi.MAX_BODY_BYTES,
                 new Reception(
                         settings,
@@ -121,8 +131,10 @@ final class NodeProcess {
         return stores;
     }
 
-    private static List<HttpClient> clients(NettyLoop loop, List<URI> urls) {
-        return urls.stream().<HttpClient>map(url -> new Http2Client(loop, url)).toList();
+    private static List<HttpClient> clients(NettyLoop loop, Trust trust, List<URI> urls) {
+        return urls.stream()
+                .<HttpClient>map(url -> new Http2Client(loop, url, trust))
+                .toList();
     }
 
     private static InetSocketAddress peer(String address) {

@@ -18,12 +18,14 @@ import java.util.List;
 final class Passes {
     private static final Duration LIFE = Duration.ofMinutes(10);
 
+    private final Calls calls;
     private final List<URI> nodes;
     private final JWSSigner signer;
 
     record Pass(URI node, String token) {}
 
-    Passes(List<URI> nodes, String tokenKey) throws JOSEException {
+    Passes(Calls calls, List<URI> nodes, String tokenKey) throws JOSEException {
+        this.calls = calls;
         this.nodes = nodes;
         this.signer = new MACSigner(tokenKey);
     }
@@ -47,7 +49,7 @@ final class Passes {
     private URI firstThatAnswers() throws InterruptedException {
         for (URI node : nodes) {
             try {
-                Calls.get(node.resolve("/healthz"));
+                calls.get(node.resolve("/healthz"));
                 return node;
             } catch (IOException _) {
                 // The next one serves the same page.

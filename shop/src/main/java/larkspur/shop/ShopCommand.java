@@ -3,11 +3,14 @@ package larkspur.shop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import larkspur.client.OrderClient;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -54,13 +57,18 @@ public final class ShopCommand implements Callable<Integer> {
             description = "Signs visitors' tokens. Likewise.")
     private List<String> tokenKeys;
 
+    @Option(names = "--ca", paramLabel = "FILE", description = "The CA of https URLs.")
+    private @Nullable Path ca;
+
     @Override
     public Integer call() throws Exception {
+        Trust trust = Trust.of(ca);
+        var calls = new Calls(trust);
         var shop = new Shop(
                 nodes,
-                new Till(OrderClient.connect(nodes, storefrontKeys.getFirst())),
-                new Passes(nodes, tokenKeys.getFirst().strip()),
-                new Switches(paymentUrl, warehouseUrl));
+                new Till(OrderClient.connect(nodes, storefrontKeys.getFirst(), trust)),
+                new Passes(calls, nodes, tokenKeys.getFirst().strip()),
+                new Switches(calls, paymentUrl, warehouseUrl));
         var loop = new NettyLoop("shop");
         HttpServer.start(
                 loop,

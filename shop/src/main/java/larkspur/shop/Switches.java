@@ -8,7 +8,7 @@ import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** Reads and sets the simulators' faults. The shop remembers none, so it also shows what others have set. */
-record Switches(URI payment, URI warehouse) {
+record Switches(Calls calls, URI payment, URI warehouse) {
     private static final String NONE = "none";
     private static final String FAULTS = "/sim/faults";
     private static final String STOCK = "/sim/stock/" + Till.PRODUCTS.getFirst().sku();
@@ -21,7 +21,7 @@ record Switches(URI payment, URI warehouse) {
 
     Map<String, String> read() throws IOException, InterruptedException {
         boolean soldOut =
-                Calls.get(warehouse.resolve(STOCK)).path("units").toString().equals("0");
+                calls.get(warehouse.resolve(STOCK)).path("units").toString().equals("0");
         return Map.of(
                 "payment", fault(payment), "warehouse", fault(warehouse), "teapots", soldOut ? "sold_out" : "plenty");
     }
@@ -31,18 +31,18 @@ record Switches(URI payment, URI warehouse) {
             throw new IllegalArgumentException("There is no such switch or position.");
         }
         if (flip.name().equals("teapots")) {
-            Calls.put(
+            calls.put(
                     warehouse.resolve(STOCK),
                     Collections.singletonMap("units", flip.position().equals("plenty") ? null : 0));
         } else {
-            Calls.put(
+            calls.put(
                     (flip.name().equals("payment") ? payment : warehouse).resolve(FAULTS),
                     flip.position().equals(NONE) ? List.of() : List.of(Map.of("fault", flip.position())));
         }
     }
 
-    private static String fault(URI simulator) throws IOException, InterruptedException {
-        JsonNode rules = Calls.get(simulator.resolve(FAULTS));
+    private String fault(URI simulator) throws IOException, InterruptedException {
+        JsonNode rules = calls.get(simulator.resolve(FAULTS));
         return rules.isEmpty() ? NONE : rules.path(0).path("fault").asString();
     }
 }

@@ -3,6 +3,7 @@ package larkspur.simulators;
 import java.net.URI;
 import java.util.List;
 import larkspur.platform.Buckets;
+import larkspur.transport.Urls;
 
 /**
  * The processes that make up one provider. Each serves a range of the customers' buckets, and has its own keys and ledger.
@@ -19,7 +20,7 @@ public record Regions(int own, List<URI> urls) {
     public Regions {
         urls = List.copyOf(urls);
         for (URI url : urls) {
-            if (!"http".equalsIgnoreCase(url.getScheme()) || url.getHost() == null) {
+            if (!Urls.isHttp(url)) {
                 throw new IllegalArgumentException(
                         "--regions: '" + url + "' is not a URL such as http://10.0.0.8:9100");
             }

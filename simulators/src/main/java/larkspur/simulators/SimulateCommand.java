@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import larkspur.transport.Identity;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -44,6 +45,9 @@ public final class SimulateCommand implements Callable<Integer> {
             description = "The address to listen on. The controls need no key. Default: ${DEFAULT-VALUE}.")
     private InetAddress listen;
 
+    @Option(names = "--tls-dir", paramLabel = "DIR", description = "Serve TLS, with a folder that `certs` made.")
+    private @Nullable Path tlsDir;
+
     @Option(
             names = "--regions",
             split = "\\s*,\\s*",
@@ -73,6 +77,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     regions(),
                     dataDir,
                     new InetSocketAddress(listen, port),
+                    tlsDir == null ? null : new Identity(tlsDir),
                     seed == null ? new SplittableRandom() : new SplittableRandom(seed));
         } catch (IOException failure) {
             spec.commandLine().getErr().println(failure.getMessage());

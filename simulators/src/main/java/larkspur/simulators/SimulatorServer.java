@@ -11,7 +11,10 @@ import java.util.random.RandomGenerator;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpServer;
+import larkspur.transport.Identity;
 import larkspur.transport.NettyLoop;
+import larkspur.transport.Trust;
+import org.jspecify.annotations.Nullable;
 
 /** A simulator on a real port and disk. */
 public final class SimulatorServer implements AutoCloseable {
@@ -33,7 +36,12 @@ public final class SimulatorServer implements AutoCloseable {
 
     /** Returns once it serves. Port 0 takes a free one. */
     public static SimulatorServer start(
-            Provider provider, Regions regions, Path dataDir, InetSocketAddress address, RandomGenerator random)
+            Provider provider,
+            Regions regions,
+            Path dataDir,
+            InetSocketAddress address,
+            @Nullable Identity identity,
+            RandomGenerator random)
             throws IOException {
         NettyLoop sockets = new NettyLoop("http", FLUSH_GAP);
         NettyLoop logic = new NettyLoop(provider.toString());
@@ -46,14 +54,15 @@ public final class SimulatorServer implements AutoCloseable {
                     provider,
                     regions,
                     regions.urls().stream()
-                            .<HttpClient>map(url -> new Http2Client(logic, url))
+                            .<HttpClient>map(url ->
+                                    new Http2Client(logic, url, identity == null ? Trust.SYSTEM : identity.trust()))
                             .toList(),
                     store,
                     logic,
                     InstantSource.system(),
                     random);
-            HttpServer http =
-                    HttpServer.start(sockets, address, MOST_BODY_BYTES, new Handoff(sockets, parser, logic, simulator));
+            HttpServer http = HttpServer.start(
+                    sockets, address, identity, MOST_BODY_BYTES, new Handoff(sockets, parser, logic, simulator));
             return new SimulatorServer(loops, store, http);
         } catch (IOException | UncheckedIOException | IllegalArgumentException failure) {
             loops.forEach(NettyLoop::close);

@@ -95,7 +95,7 @@ class ProcessTest {
     }
 
     private static SimulatorServer serve(Path dataDir, InetSocketAddress address) throws IOException {
-        return SimulatorServer.start(Provider.PAYMENT, Regions.ALONE, dataDir, address, new SplittableRandom(1));
+        return SimulatorServer.start(Provider.PAYMENT, Regions.ALONE, dataDir, address, null, new SplittableRandom(1));
     }
 
     private void start() throws IOException {

@@ -30,6 +30,7 @@ final class Caller extends ByteToMessageDecoder {
     final Outflow outflow;
 
     private @Nullable Protocol protocol;
+    private boolean lacksTls;
     private long heldBytes;
     private long heldUnsentBytes;
     private long activeSecond;
@@ -49,6 +50,7 @@ final class Caller extends ByteToMessageDecoder {
         if (in.readableBytes() < Integer.BYTES) {
             return;
         }
+        lacksTls = server.identity != null && !Tls.isOn(channel);
         if (in.getInt(in.readerIndex()) == HTTP2_PREFACE) {
             Http2ServerConnection http2 = new Http2ServerConnection(this, null);
             ctx.pipeline().addLast(http2);
@@ -62,6 +64,11 @@ final class Caller extends ByteToMessageDecoder {
     @Override
     public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
         Sockets.closeOnError(ctx, cause);
+    }
+
+    /** Then it may learn what is wrong, and nothing else. */
+    boolean lacksTls() {
+        return lacksTls;
     }
 
     void switchTo(Protocol next) {

@@ -100,7 +100,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         turn.keepAlive = HttpUtil.isKeepAlive(head);
         turn.chunksAllowed = head.protocolVersion().equals(HTTP_1_1);
         turn.awaitsContinue = HttpUtil.is100ContinueExpected(head);
-        if (head.headers().containsValue(UPGRADE, "h2c", true)) {
+        if (caller.server.identity == null && head.headers().containsValue(UPGRADE, "h2c", true)) {
             turn.upgrade = new DefaultFullHttpRequest(HTTP_1_1, head.method(), target);
             turn.upgrade.headers().add(head.headers());
         }
@@ -314,7 +314,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             // Closing with input unread would reset the connection, and could take the answer with it.
             discarding = true;
             caller.outflow.whenSent().addListener(_ -> {
-                ((SocketChannel) caller.channel).shutdownOutput();
+                Tls.endOutput(caller.channel).addListener(_ -> ((SocketChannel) caller.channel).shutdownOutput());
                 lastAnswerSecond = caller.server.seconds();
             });
         }

@@ -1,6 +1,7 @@
 package larkspur.transport;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -10,14 +11,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A client of one server over cleartext HTTP/2. It connects when there is something to send.
+ * A client of one server over HTTP/2, with TLS if its URL says {@code https}. It connects when there is something to send.
  *
  * <p>A request waits in a queue until the flush that sends it. Whatever fails there has not been written, which is what makes
  * {@link HttpClient.NotSent} certain, and the last look at its deadline comes just before the system call.
  */
 public final class Http2Client implements HttpClient, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Http2Client.class);
+    private static final Duration WARNING_GAP = Duration.ofMinutes(1);
     private static final int MAX_WAITING = 200_000;
     private static final Duration RECONNECT_GAP = Duration.ofMillis(50);
     private static final NotSent TIMED_OUT = new NotSent("timed out before it could be sent");
@@ -29,7 +34,9 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     final Duration second;
     final int lastStreamId;
 
-    private final InetSocketAddress address;
+    final InetSocketAddress address;
+    final @Nullable SslContext tls;
+
     private final Deadlines deadlines;
     private final Chain<Call> waiting = new Chain<>();
     /** The current one, and those that only finish their calls. */
@@ -39,27 +46,33 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     private int waitingCount;
     private boolean connecting;
     private long nextConnectNanos;
+    private long nextWarningNanos;
     private boolean closed;
 
     /** May be made on any thread. A path in the URL goes before each request's. */
     public Http2Client(NettyLoop loop, URI baseUrl) {
-        this(loop, baseUrl, Duration.ofSeconds(1), Integer.MAX_VALUE - 2);
+        this(loop, baseUrl, Trust.SYSTEM);
+    }
+
+    public Http2Client(NettyLoop loop, URI baseUrl, Trust trust) {
+        this(loop, baseUrl, trust, Duration.ofSeconds(1), Integer.MAX_VALUE - 2);
     }
 
     /** Tests shorten the second in which silence is counted, and run out of stream ids sooner. */
-    Http2Client(NettyLoop loop, URI baseUrl, Duration second, int lastStreamId) {
-        if (!"http".equalsIgnoreCase(baseUrl.getScheme()) || baseUrl.getHost() == null) {
+    Http2Client(NettyLoop loop, URI baseUrl, Trust trust, Duration second, int lastStreamId) {
+        if (!Urls.isHttp(baseUrl)) {
             throw new IllegalArgumentException("Expected a URL like http://host:port, not " + baseUrl);
         }
         this.loop = loop;
-        this.address =
-                InetSocketAddress.createUnresolved(baseUrl.getHost(), baseUrl.getPort() < 0 ? 80 : baseUrl.getPort());
+        this.address = InetSocketAddress.createUnresolved(baseUrl.getHost(), Urls.port(baseUrl));
+        this.tls = Urls.hasTls(baseUrl) ? trust.context() : null;
         this.authority = Sockets.name(address);
         this.basePath = baseUrl.getRawPath().replaceFirst("/+$", "");
         this.second = second;
         this.lastStreamId = lastStreamId;
         this.deadlines = new Deadlines(loop, this::expire);
         this.nextConnectNanos = loop.nanoTime();
+        this.nextWarningNanos = loop.nanoTime();
     }
 
     @Override
@@ -129,6 +142,14 @@ public final class Http2Client implements HttpClient, AutoCloseable {
             failWaiting(new NotSent("no HTTP/2 from " + authority + ": " + cause));
         }
         retire(connection);
+    }
+
+    /** To callers this is one more outage, which they wait out in silence. But it ends only when somebody mends a setting. */
+    void warnOfTls(String trouble) {
+        if (loop.nanoTime() - nextWarningNanos >= 0) {
+            nextWarningNanos = loop.nanoTime() + WARNING_GAP.toNanos();
+            LOG.warn("No TLS with {}: {}", authority, trouble);
+        }
     }
 
     void finish(Call call, Result result) {

@@ -48,6 +48,9 @@ final class Http2ClientConnection extends Http2Endpoint {
     }
 
     void open() {
+        if (client.tls != null) {
+            Tls.dial(client.tls, channel, client.address);
+        }
         channel.pipeline().addLast(this);
         watch();
     }
@@ -75,7 +78,7 @@ final class Http2ClientConnection extends Http2Endpoint {
         Http2Headers head = request.headers()
                 .toHttp2()
                 .method(request.method())
-                .scheme(HttpScheme.HTTP.name())
+                .scheme((client.tls == null ? HttpScheme.HTTP : HttpScheme.HTTPS).name())
                 .authority(client.authority)
                 .path(client.basePath.concat(request.target()));
         boolean hasBody = request.body().length > 0;
@@ -144,6 +147,15 @@ final class Http2ClientConnection extends Http2Endpoint {
         client.lost(this, ready, closeCause);
     }
 
+    @Override
+    public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+        TlsTrouble.of(cause).ifPresent(trouble -> {
+            closeCause = trouble;
+            client.warnOfTls(trouble);
+        });
+        super.exceptionCaught(ctx, cause);
+    }
+
     private void retire() {
         retired = true;
         client.retire(this);
@@ -210,6 +222,9 @@ final class Http2ClientConnection extends Http2Endpoint {
         }
 
         private void answered(Http2Stream stream, Call call) {
+            if (call.status == HttpServer.NEEDS_TLS) {
+                client.warnOfTls("it speaks only TLS, so its URL must begin with https://");
+            }
             Result result = call.status < 200
                     ? new InDoubt("the answer has no status")
                     : new HttpResponse(call.status, call.headers, call.body.toBytes());

@@ -11,12 +11,16 @@ import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves HTTP/1.1 and cleartext HTTP/2 on one port. */
+/** Serves HTTP/1.1 and HTTP/2 on one port, either in plain text or over TLS. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class HttpServer implements AutoCloseable {
+    /** The status of every request that comes in plain text to a port with TLS. */
+    public static final int NEEDS_TLS = 426;
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
     private static final int MAX_CONNECTIONS = 20_000;
     private static final long MAX_HELD_BYTES = 128 << 20;
@@ -24,6 +28,7 @@ public final class HttpServer implements AutoCloseable {
     final NettyLoop loop;
     final HttpHandler handler;
     final int maxBodyBytes;
+    final @Nullable Identity identity;
 
     private final Duration second;
     private final Set<Caller> callers = new HashSet<>();
@@ -38,11 +43,28 @@ public final class HttpServer implements AutoCloseable {
      * @throws java.io.UncheckedIOException if it can't be bound
      */
     public static HttpServer start(NettyLoop loop, InetSocketAddress address, int maxBodyBytes, HttpHandler handler) {
-        return new HttpServer(loop, address, maxBodyBytes, handler, Duration.ofSeconds(1));
+        return start(loop, address, null, maxBodyBytes, handler);
+    }
+
+    /** Likewise, and over TLS unless the identity is null. */
+    public static HttpServer start(
+            NettyLoop loop,
+            InetSocketAddress address,
+            @Nullable Identity identity,
+            int maxBodyBytes,
+            HttpHandler handler) {
+        return new HttpServer(loop, address, identity, maxBodyBytes, handler, Duration.ofSeconds(1));
     }
 
     /** Tests shorten the second in which time limits are counted. */
-    HttpServer(NettyLoop loop, InetSocketAddress address, int maxBodyBytes, HttpHandler handler, Duration second) {
+    HttpServer(
+            NettyLoop loop,
+            InetSocketAddress address,
+            @Nullable Identity identity,
+            int maxBodyBytes,
+            HttpHandler handler,
+            Duration second) {
+        this.identity = identity;
         this.loop = loop;
         this.handler = handler;
         this.maxBodyBytes = maxBodyBytes;
@@ -95,6 +117,9 @@ public final class HttpServer implements AutoCloseable {
             heldBytes -= caller.heldBytes();
         });
         channel.pipeline().addLast(caller);
+        if (identity != null) {
+            Tls.acceptIfOffered(identity.forCallers, channel);
+        }
     }
 
     private void sweep() {

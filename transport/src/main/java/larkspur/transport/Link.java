@@ -95,6 +95,9 @@ final class Link extends ByteToMessageDecoder {
             silentBeats = 0;
         }
         try {
+            if (otherHello == null && Tls.isOffer(in)) {
+                throw new ProtocolException("it speaks TLS, and this node does not");
+            }
             Frame frame;
             while (channel.isOpen()
                     && (frame = Frame.decode(in, established ? Frame.MAX_PAYLOAD_BYTES : MAX_HANDSHAKE_BYTES))
@@ -170,6 +173,7 @@ final class Link extends ByteToMessageDecoder {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
+        TlsTrouble.of(cause).ifPresent(trouble -> network.warn("No TLS with " + name() + ": " + trouble));
         Sockets.closeOnError(ctx, cause);
     }
 

@@ -12,7 +12,7 @@ import larkspur.platform.Ticker;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last stage before a socket. It packs small writes into a few buffers and sends them in the tick's FLUSH phase, whoever
+ * The last stage before a socket and its TLS. It packs small writes into a few buffers and sends them in the tick's FLUSH phase, whoever
  * else asks for a flush. A write's promise succeeds as soon as it is packed.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -112,11 +112,14 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
         handOver();
         ctx.flush();
         ctx.close(promise);
+        abort();
     }
 
-    /** Closes the connection and drops what is unsent. */
+    /** Closes the connection and drops what is unsent. It goes past TLS, whose close would keep sending for three seconds. */
     void abort() {
-        context.close();
+        if (channel.isOpen()) {
+            channel.pipeline().firstContext().close();
+        }
     }
 
     private void send() {

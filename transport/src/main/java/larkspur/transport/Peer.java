@@ -103,7 +103,7 @@ final class Peer {
             failedToConnect();
             return;
         }
-        Sockets.connect(network.loop, address, channel -> attempt = network.open(channel, this), cause -> {
+        Sockets.connect(network.loop, address, channel -> attempt = network.dialled(channel, this, address), cause -> {
             network.warn("Can't reach node " + node + " at " + Sockets.name(address) + ": " + cause);
             failedToConnect();
         });

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The network over TCP. Peers prove that they know the cluster's secret, but what follows is not encrypted. */
+/** The network over TCP. Peers prove that they know the cluster's secret. With an identity, all is inside mutual TLS. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PeerNetwork implements Network, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerNetwork.class);
@@ -34,6 +34,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private final Map<Integer, Receiver> receivers = new HashMap<>();
     private final Set<Link> links = new HashSet<>();
     private final Set<String> recentWarnings = new HashSet<>();
+    private final @Nullable Identity identity;
     private final Channel listener;
     private final List<InetSocketAddress> listed;
     private IntFunction<@Nullable InetSocketAddress> others = _ -> null;
@@ -44,6 +45,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
      *
      * @param nodes the first nodes' peer addresses, by number; a host name is looked up again for each connection
      * @param fingerprint what all nodes must agree on; it is shown in the log when they don't
+     * @param identity null for plain text
      * @throws java.io.UncheckedIOException if the port can't be bound
      */
     public PeerNetwork(
@@ -52,7 +54,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
             InetSocketAddress listenOn,
             List<InetSocketAddress> nodes,
             String fingerprint,
-            String secret) {
+            String secret,
+            @Nullable Identity identity) {
+        this.identity = identity;
         this.loop = loop;
         this.self = self;
         this.credentials = new Credentials(self, fingerprint, secret);
@@ -110,7 +114,15 @@ public final class PeerNetwork implements Network, AutoCloseable {
                 : peers.computeIfAbsent(node, _ -> new Peer(this, node));
     }
 
-    Link open(Channel channel, @Nullable Peer dialled) {
+    Link dialled(Channel channel, Peer peer, InetSocketAddress address) {
+        Link link = open(channel, peer);
+        if (identity != null && channel.isOpen()) {
+            Tls.dial(identity.diallingPeers, channel, address);
+        }
+        return link;
+    }
+
+    private Link open(Channel channel, @Nullable Peer dialled) {
         Link link = new Link(this, channel, dialled);
         links.add(link);
         channel.closeFuture().addListener(_ -> links.remove(link));
@@ -150,6 +162,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private void accept(Channel channel) {
         if (links.stream().filter(link -> !link.isEstablished()).count() < MOST_HANDSHAKES) {
             open(channel, null);
+            if (identity != null) {
+                Tls.accept(identity.acceptingPeers, channel);
+            }
         } else {
             channel.close();
         }

@@ -62,6 +62,10 @@ abstract class ServerExchange implements Exchange {
     }
 
     final void dispatch() {
+        if (caller.lacksTls()) {
+            refuse(Unreadable.PLAIN_TEXT);
+            return;
+        }
         setHeld(0);
         if (!abandoned) {
             request = toRequest();

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,9 +83,12 @@ final class Sockets {
         });
     }
 
-    /** Peers come and go, so a broken socket is no news. */
+    /** Peers come and go, so a broken socket is no news. Nor is a caller's failed handshake, of which the caller is told. */
     static void closeOnError(ChannelHandlerContext ctx, Throwable cause) {
-        if (!(cause instanceof IOException)) {
+        Optional<String> trouble = TlsTrouble.of(cause);
+        if (trouble.isPresent()) {
+            LOG.debug("Closing the connection with {}: {}", ctx.channel().remoteAddress(), trouble.get());
+        } else if (!(cause instanceof IOException)) {
             LOG.warn("Closing the connection with {}", ctx.channel().remoteAddress(), cause);
         }
         ctx.close();

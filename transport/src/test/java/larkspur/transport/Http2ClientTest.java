@@ -169,7 +169,8 @@ class Http2ClientTest {
     @Test
     void replacesASilentConnection() throws IOException {
         try (ServerSocket listener = Rig.listen()) {
-            HttpClient client = new Http2Client(rig.loop, Rig.url(listener.getLocalPort()), Duration.ofMillis(400), 99);
+            HttpClient client = new Http2Client(
+                    rig.loop, Rig.url(listener.getLocalPort()), Trust.SYSTEM, Duration.ofMillis(400), 99);
             var lost = send(client, GET);
             try (Socket socket = listener.accept()) {
                 Frames.greet(socket, 100).await(Frames.HEADERS);
@@ -183,7 +184,8 @@ class Http2ClientTest {
     void dropsTheConnectionRatherThanSendATimedOutRequestLate() throws IOException {
         HttpRequest large = HttpRequest.post("/", Headers.NONE, new byte[60_000]);
         try (ServerSocket listener = Rig.listen()) {
-            HttpClient client = new Http2Client(rig.loop, Rig.url(listener.getLocalPort()), Rig.PATIENCE, 99_999);
+            HttpClient client =
+                    new Http2Client(rig.loop, Rig.url(listener.getLocalPort()), Trust.SYSTEM, Rig.PATIENCE, 99_999);
             var patient = send(client, GET);
             try (Socket socket = listener.accept()) {
                 Frames server = Frames.greet(socket, 10_000);
@@ -202,7 +204,8 @@ class Http2ClientTest {
 
     @Test
     void movesOnWhenStreamIdsRunOut() {
-        HttpClient client = new Http2Client(rig.loop, Rig.url(rig.serve(Rig::echo)), Duration.ofSeconds(1), 21);
+        HttpClient client =
+                new Http2Client(rig.loop, Rig.url(rig.serve(Rig::echo)), Trust.SYSTEM, Duration.ofSeconds(1), 21);
         var results = IntStream.range(0, 50).mapToObj(_ -> send(client, GET)).toList();
         assertThat(results.stream().map(CompletableFuture::join)).hasOnlyElementsOfType(HttpResponse.class);
     }

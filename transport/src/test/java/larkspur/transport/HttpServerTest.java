@@ -134,7 +134,7 @@ class HttpServerTest {
 
     @Test
     void cutsOffSlowAndIdleCallers() throws IOException {
-        HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, 100, Rig::echo, Duration.ofMillis(10));
+        HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, null, 100, Rig::echo, Duration.ofMillis(10));
         assertThat(talk(server, "GET / HTTP/1.1\r\nHost:")).contains(" 408 ");
         assertThat(talk(server, "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nab"))
                 .contains(" 408 ");
@@ -186,7 +186,7 @@ class HttpServerTest {
             exchange.stream(
                     200, Headers.NONE, Stream.generate(() -> new byte[1024]).iterator());
         };
-        HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, 100, endless, Duration.ofMillis(20));
+        HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, null, 100, endless, Duration.ofMillis(20));
         try (Socket socket = Rig.connect(server.address().getPort())) {
             Frames frames = new Frames(socket);
             frames.writePreface();

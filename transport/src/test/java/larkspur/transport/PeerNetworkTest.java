@@ -183,7 +183,7 @@ class PeerNetworkTest {
     private PeerNetwork start(int node, String fingerprint, String secret) {
         NettyLoop own = node == 0 ? loop : farLoop;
         return own.call(() -> {
-            PeerNetwork network = new PeerNetwork(own, node, addresses.get(node), addresses, fingerprint, secret);
+            PeerNetwork network = new PeerNetwork(own, node, addresses.get(node), addresses, fingerprint, secret, null);
             network.listen(
                     Topic.SAGA,
                     (from, message) -> heard.add(from + ">" + node + " "

@@ -61,8 +61,8 @@ public final class Gatherer implements AutoCloseable {
         this.target = target;
         this.part = part;
         this.histories = histories;
-        this.payment = new Ledger("payment", target.paymentUrl(), part);
-        this.warehouse = new Ledger("warehouse", target.warehouseUrl(), part);
+        this.payment = new Ledger("payment", target.paymentUrl(), target.trust(), part);
+        this.warehouse = new Ledger("warehouse", target.warehouseUrl(), target.trust(), part);
         this.scratch = Files.createTempDirectory(target.historyDir(), ".verify-");
         // For Ctrl-C. The files in it ask later, and so go first.
         scratch.toFile().deleteOnExit();
@@ -75,8 +75,10 @@ public final class Gatherer implements AutoCloseable {
     public JsonNode cluster() throws IOException {
         String last = "";
         for (URI node : target.nodes()) {
-            try (InputStream body =
-                    Http.open(node.resolve("/v1/cluster"), Map.of("authorization", "Bearer " + target.operatorKey()))) {
+            try (InputStream body = Http.open(
+                    node.resolve("/v1/cluster"),
+                    target.trust(),
+                    Map.of("authorization", "Bearer " + target.operatorKey()))) {
                 return JsonMapper.shared().readTree(body);
             } catch (IOException | JacksonException e) {
                 last = node + ": " + e.getMessage();

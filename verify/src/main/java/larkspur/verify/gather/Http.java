@@ -8,6 +8,10 @@ import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
 import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLException;
+import larkspur.transport.TlsTrouble;
+import larkspur.transport.Trust;
 
 /** Blocking GETs. The transport's client hands over whole bodies, and a ledger runs to gigabytes. */
 final class Http {
@@ -18,13 +22,21 @@ final class Http {
     private Http() {}
 
     /** The body of a 200. Reading it fails if it is cut short. */
-    static InputStream open(URI url, Map<String, String> headers) throws IOException {
+    static InputStream open(URI url, Trust trust, Map<String, String> headers) throws IOException {
         HttpURLConnection connection = (HttpURLConnection) url.toURL().openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(trust.jdkContext().getSocketFactory());
+        }
         connection.setConnectTimeout(CONNECT_MILLIS);
         connection.setReadTimeout(SILENCE_MILLIS);
         connection.setInstanceFollowRedirects(false);
         headers.forEach(connection::setRequestProperty);
-        int status = connection.getResponseCode();
+        int status;
+        try {
+            status = connection.getResponseCode();
+        } catch (SSLException e) {
+            throw new IOException(TlsTrouble.of(e).orElseThrow(), e);
+        }
         if (status != HttpURLConnection.HTTP_OK) {
             try (InputStream why = connection.getErrorStream()) {
                 throw new IOException("it answered " + status

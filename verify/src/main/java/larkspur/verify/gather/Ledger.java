@@ -16,6 +16,7 @@ import larkspur.platform.Buckets;
 import larkspur.simulators.CallStream;
 import larkspur.simulators.Regions;
 import larkspur.simulators.v1.Call;
+import larkspur.transport.Trust;
 import larkspur.verify.evidence.StockSetting;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -31,11 +32,13 @@ final class Ledger {
 
     private final String name;
     private final URI entrance;
+    private final Trust trust;
     private final Part part;
     private final Regions regions;
 
     /** Any one of a provider's regions names the others. */
-    Ledger(String provider, URI url, Part part) throws IOException {
+    Ledger(String provider, URI url, Trust trust, Part part) throws IOException {
+        this.trust = trust;
         this.name = "the " + provider + " simulator";
         this.entrance = url;
         this.part = part;
@@ -108,7 +111,7 @@ final class Ledger {
     }
 
     private <T> T get(URI server, String target, Reading<T> reading) throws IOException {
-        try (InputStream body = Http.open(server.resolve(target), Map.of())) {
+        try (InputStream body = Http.open(server.resolve(target), trust, Map.of())) {
             return reading.from(body);
         } catch (IOException | JacksonException e) {
             throw new IOException(

@@ -50,7 +50,7 @@ final class Storefront implements AutoCloseable {
     Storefront(Target target) throws IOException {
         requests = new ApiRequests(target.storefrontKey());
         try {
-            router = Router.connect(loop, target.nodes(), requests);
+            router = Router.connect(loop, target.nodes(), target.trust(), requests);
         } catch (ClientException e) {
             loop.close();
             throw new IOException(e.getMessage(), e);

@@ -1,0 +1,5 @@
+/** Makes a cluster's CA and its certificates. */
+@NullMarked
+package larkspur.certs;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,70 @@
+package larkspur.node;
+
+import static larkspur.node.Checks.require;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import larkspur.directory.v1.Profile;
+import larkspur.transport.Identity;
+import larkspur.transport.Trust;
+import larkspur.transport.Urls;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of {@code node} that concern TLS. Each node has its own: one that joins takes none of them from the cluster. */
+final class TlsOptions {
+    @Option(
+            names = "--tls-dir",
+            paramLabel = "DIR",
+            description = "Speak only TLS, with the cert.pem, key.pem and ca.pem that `larkspur certs` made.")
+    private @Nullable Path dir;
+
+    @Option(
+            names = "--provider-ca",
+            paramLabel = "FILE",
+            description = "The CA of providers at https URLs (default: the JDK's public ones).")
+    private @Nullable Path providerCa;
+
+    @Option(
+            names = "--allow-plaintext",
+            description = "Listen beyond loopback without TLS, though the network can then read keys and orders.")
+    private boolean allowPlaintext;
+
+    /** Reads no file. */
+    void check(String listen, String option, List<URI> nodes) {
+        for (URI node : nodes) {
+            require(
+                    Urls.hasTls(node) == (dir != null),
+                    dir == null
+                            ? "%s: %s needs --tls-dir, which `larkspur certs` makes"
+                            : "%s: with --tls-dir, write https:// in place of %s",
+                    option,
+                    node);
+        }
+        require(
+                dir != null || allowPlaintext || isLoopback(listen),
+                "--listen %s reaches beyond this machine, and keys and orders would travel unencrypted."
+                        + " Give --tls-dir, which `larkspur certs` makes, or --allow-plaintext",
+                listen);
+    }
+
+    Security open(Profile profile) {
+        Trust providers = Trust.of(providerCa);
+        if (dir == null) {
+            return new Security(null, Instant.MAX, providers);
+        }
+        Identity identity = new Identity(dir);
+        identity.rehearse(Checks.address("--peer", profile.getPeer()).getHostString());
+        return new Security(
+                identity, identity.rehearse(URI.create(profile.getUrl()).getHost()), providers);
+    }
+
+    private static boolean isLoopback(String listen) {
+        InetSocketAddress address = new InetSocketAddress(listen, 0);
+        require(!address.isUnresolved(), "--listen: '%s' is not an address, nor a name that is known here", listen);
+        return address.getAddress().isLoopbackAddress();
+    }
+}
