@@ -23,6 +23,10 @@ final class JsonInput {
 
     private static final int MAX_TEXT_CHARACTERS = 255;
     private static final Pattern ADVICE_TO_PROGRAMMERS = Pattern.compile("(: enable `|\\? \\(not recognized as).*");
+    /** The parser would repeat the word, which may be a payment token. */
+    private static final Pattern BARE_WORD =
+            Pattern.compile("^Unrecognized token '.*?'(?=: was expecting)", Pattern.DOTALL);
+
     private static final char BYTE_ORDER_MARK = '\uFEFF';
 
     /** The fields of an object, the required ones first. */
@@ -66,6 +70,7 @@ final class JsonInput {
             TokenStreamLocation at = e.getLocation();
             String where = at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
             String cause = ADVICE_TO_PROGRAMMERS.matcher(e.getOriginalMessage()).replaceFirst("");
+            cause = BARE_WORD.matcher(cause).replaceFirst("A word without quotes");
             throw Problem.invalid("body", "is not valid JSON" + where + ": " + Problem.echo(cause));
         }
     }

@@ -108,6 +108,7 @@ class PlacingTest {
             "US"                  | "UK"                              | ship_to.country     | such as US or GB
             "12345"               | 12345                             | ship_to.postal_code | a string, not a number
             "tok_123"             | " "                               | payment_token       | blank
+            "tok_123"             | tok_123                           | body                | : A word without quotes: was expecting
             High Street           | High\\nStreet                     | ship_to.line1       | U+000A
             Springfield           | \\ud83c                           | ship_to.city        | lone surrogate
             "city"                | "\\udc00"                         | body                | surrogate
