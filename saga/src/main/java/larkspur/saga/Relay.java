@@ -60,6 +60,9 @@ final class Relay {
         this.subscriber = new StoreId(subscriber.name(), reign.id().shard());
         this.cursor = trimmed;
         subscriber.reactsTo().forEach(types::set);
+        if (reign.header().read().getOutboxOrBuilder().getStoppedList().contains(subscriber.name())) {
+            stopForGood();
+        }
     }
 
     /** The subscriber needs no batch up to this one. */
@@ -87,7 +90,9 @@ final class Relay {
             return;
         }
         if (receipt.getMark() > outbox.last()) {
-            reign.store().whenConfirmed(this::stopForGood);
+            // Stored, because once new batches have passed the mark no later leader could tell.
+            reign.header().change().getOutboxBuilder().addStopped(subscriber.service());
+            stopForGood();
             return;
         }
         mark = Math.max(mark, receipt.getMark());
@@ -111,16 +116,15 @@ final class Relay {
         catchUp();
     }
 
-    /** Only a deposed leader can hear of a batch that it has not made, unless its store has lost what it committed. */
+    /** A deposed leader can hear of a batch that it has not made, but it commits nothing. Any other's store has lost data. */
     private void stopForGood() {
-        if (!broken) {
-            LOG.error(
-                    "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
-                            + " a backup. It keeps its new events, which would be dropped as repeats",
-                    subscriber,
-                    reign.id());
-        }
         broken = true;
+        reign.store()
+                .whenConfirmed(() -> LOG.error(
+                        "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
+                                + " a backup. It keeps its new events, which would be dropped as repeats",
+                        subscriber,
+                        reign.id()));
     }
 
     private boolean hasGoneAstray() {
