@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
@@ -257,7 +258,7 @@ final class RulesBench {
         }
 
         @Override
-        public void awaitChange(Table<?> table, ByteString key) {}
+        public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
 
         @Override
         public long wallMillis() {

@@ -2,6 +2,7 @@ package larkspur.rules;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.util.function.Predicate;
 
 /** A table of one row. A leader keeps it decoded, and stores it once for each entry however many transactions change it. */
 public final class Cell<M extends MessageLite> {
@@ -21,7 +22,7 @@ public final class Cell<M extends MessageLite> {
     }
 
     /** See {@link Transaction#awaitChange}. */
-    public void awaitChange(Transaction tx) {
-        tx.awaitChange(table, ByteString.EMPTY);
+    public void awaitChange(Transaction tx, Predicate<M> matters) {
+        tx.awaitChange(table, ByteString.EMPTY, matters);
     }
 }

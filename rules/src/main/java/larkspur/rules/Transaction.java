@@ -1,7 +1,9 @@
 package larkspur.rules;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
@@ -29,7 +31,12 @@ public interface Transaction extends Rows {
     void redeliver(Envelope event);
 
     /** Holds back the reply to a request that may wait, and asks again when this row changes. */
-    void awaitChange(Table<?> table, ByteString key);
+    default void awaitChange(Table<?> table, ByteString key) {
+        awaitChange(table, key, _ -> true);
+    }
+
+    /** The same, but a new row that fails the test is let pass. It runs at each write for each request, so keep it trivial. */
+    <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters);
 
     /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
     long wallMillis();

@@ -17,12 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Desk<Q extends MessageLite, R extends MessageLite> {
     private static final long MOST_UNCOMMITTED_BYTES = 8 << 20;
-    private static final int MOST_WAITING = 200_000;
 
     private final Loop loop;
     private final Answerer<Q, R> service;
     private final Function<StoreId, @Nullable Reign> reigns;
     private final Admission admission;
+    private int waitingCount;
 
     Desk(Surroundings world, Answerer<Q, R> service, Function<StoreId, @Nullable Reign> reigns, Admission admission) {
         this.loop = world.loop();
@@ -35,7 +35,7 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         Reign reign = reigns.apply(store);
         if (reign == null) {
             onTrouble.accept(Trouble.NOT_LEADER);
-        } else if (!admits(reign, request) || (waitNanos > 0 && reign.watchers().count() >= MOST_WAITING)) {
+        } else if (!admits(reign, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
             onTrouble.accept(Trouble.OVERLOADED);
         } else {
             new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble).run();
@@ -81,6 +81,7 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         public void run() {
             if (timer != null) {
                 timer.cancel();
+                waitingCount--;
             }
             if (reign.isCurrent() && reign.attempt(this::answer) != null) {
                 onTrouble.accept(Trouble.FAILED);
@@ -91,6 +92,7 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
             R reply = service.answer(tx, request);
             long waitNanos = tx.awaited().isEmpty() ? 0 : waitUntilNanos - loop.nanoTime();
             if (waitNanos > 0) {
+                waitingCount++;
                 timer = loop.schedule(
                         Duration.ofNanos(waitNanos), reign.watchers().watch(tx.awaited(), this)::fire);
             } else {

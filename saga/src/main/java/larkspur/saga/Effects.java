@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import larkspur.rules.Rows;
 import larkspur.rules.Table;
@@ -34,7 +35,7 @@ final class Effects implements Transaction {
     private final List<Write<?>> writes = new ArrayList<>();
 
     private final List<Runnable> afterWrites = new ArrayList<>();
-    private final List<Watchers.Row> awaited = new ArrayList<>();
+    private final List<Watchers.Interest> awaited = new ArrayList<>();
     private long wallMillis = -1;
 
     Effects(Reign reign) {
@@ -44,7 +45,7 @@ final class Effects implements Transaction {
     void apply() {
         for (Write<?> write : writes) {
             write.apply(reign.rows());
-            reign.watchers().changed(write.table(), write.key());
+            reign.watchers().changed(write.table(), write.key(), write.row());
         }
         for (Runnable effect : afterWrites) {
             effect.run();
@@ -52,7 +53,7 @@ final class Effects implements Transaction {
     }
 
     /** The rows whose change the rule would rather wait for. */
-    List<Watchers.Row> awaited() {
+    List<Watchers.Interest> awaited() {
         return awaited;
     }
 
@@ -122,8 +123,9 @@ final class Effects implements Transaction {
     }
 
     @Override
-    public void awaitChange(Table<?> table, ByteString key) {
-        awaited.add(new Watchers.Row(table.name(), key));
+    @SuppressWarnings("unchecked") // It is shown only rows of this table.
+    public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {
+        awaited.add(new Watchers.Interest(new Watchers.Row(table.name(), key), (Predicate<MessageLite>) matters));
     }
 
     @Override

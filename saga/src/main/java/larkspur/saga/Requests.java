@@ -39,7 +39,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** A node that hears none of a shard's replicas for this long is cut off, and its clients had better try another. */
     private static final Duration CUT_OFF = Duration.ofSeconds(1);
 
-    private static final int MOST_PENDING = 200_000;
+    private static final int MOST_HURRIED = 200_000;
+
+    /** For those that a node has asked, and again for those that it serves. The bound is their own, so they crowd out no order. */
+    static final int MOST_WAITING = 100_000;
 
     /** Why a request has no reply. It may have had its effect all the same. */
     public enum Failure {
@@ -59,7 +62,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     private long lastId;
 
-    private int pendingCount;
+    private int hurriedCount;
+    private int waitingCount;
     private boolean sweeping;
 
     Requests(Surroundings world, Post post, Answerer<Q, R> service, Desk<Q, R> desk, Admission admission) {
@@ -75,7 +79,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     /** Calls one of the two callbacks, once. {@code wait} is how long the request may wait for a change. */
     public void ask(int shard, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
-        if (pendingCount >= MOST_PENDING) {
+        if (wait.isZero() ? hurriedCount >= MOST_HURRIED : waitingCount >= MOST_WAITING) {
             onFailure.accept(Failure.OVERLOADED);
             return;
         }
@@ -132,7 +136,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
     private void sweep() {
         List.copyOf(routes.values()).forEach(Route::sweep);
-        sweeping = pendingCount > 0;
+        sweeping = hurriedCount + waitingCount > 0;
         if (sweeping) {
             loop.schedule(SWEEP_PERIOD, this::sweep);
         }
@@ -177,7 +181,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                     post.doubt(store);
                 }
             }
-            pendingCount++;
+            request.count(1);
             request.list().put(request.id, request);
             request.send();
         }
@@ -248,6 +252,14 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
 
         Map<Long, Pending> list() {
             return deadline == null ? route.hurried : route.waiting;
+        }
+
+        void count(int change) {
+            if (deadline == null) {
+                hurriedCount += change;
+            } else {
+                waitingCount += change;
+            }
         }
 
         boolean isOverdue() {
@@ -334,7 +346,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
             finished = true;
             list().remove(id);
-            pendingCount--;
+            count(-1);
             if (deadline != null) {
                 deadline.cancel();
             }

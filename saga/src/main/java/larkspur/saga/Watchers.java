@@ -1,15 +1,18 @@
 package larkspur.saga;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
+import java.util.function.Predicate;
 import larkspur.platform.Ticker;
 import larkspur.rules.Table;
+import org.jspecify.annotations.Nullable;
 
 /** Requests that wait for rows to change. One row may wake thousands, so they are run a bounded number to a tick. */
 final class Watchers {
@@ -17,33 +20,39 @@ final class Watchers {
 
     record Row(char table, ByteString key) {}
 
-    private final Map<Row, Set<Watch>> byRow = new HashMap<>();
+    record Interest(Row row, Predicate<MessageLite> matters) {}
+
+    private final Map<Row, Map<Watch, Predicate<MessageLite>>> byRow = new HashMap<>();
     private final Queue<Runnable> woken = new ArrayDeque<>();
     private final Ticker.Job waking;
-    private int count;
 
     Watchers(Ticker ticker) {
         this.waking = ticker.job(Ticker.Phase.WORK, this::wakeSome);
     }
 
-    /** Runs the task once, soon after any of the rows is written or the watch is fired. */
-    Watch watch(List<Row> rows, Runnable task) {
-        Watch watch = new Watch(rows, task);
-        rows.forEach(
-                row -> byRow.computeIfAbsent(row, _ -> new LinkedHashSet<>()).add(watch));
-        count++;
+    /** Runs the task once, soon after any of the rows is written in a way that matters, or the watch is fired. */
+    Watch watch(List<Interest> interests, Runnable task) {
+        Watch watch = new Watch(interests, task);
+        for (Interest interest : interests) {
+            byRow.computeIfAbsent(interest.row, _ -> new LinkedHashMap<>(2))
+                    .merge(watch, interest.matters, Predicate::or);
+        }
         return watch;
     }
 
-    int count() {
-        return count;
-    }
-
-    void changed(Table<?> table, ByteString key) {
-        Set<Watch> watches = count == 0 ? null : byRow.remove(new Row(table.name(), key));
-        if (watches != null) {
-            watches.forEach(Watch::fire);
+    /** A null row has been deleted, which matters to all. */
+    void changed(Table<?> table, ByteString key, @Nullable MessageLite row) {
+        var watches = byRow.isEmpty() ? null : byRow.get(new Row(table.name(), key));
+        if (watches == null) {
+            return;
         }
+        List<Watch> due = new ArrayList<>();
+        watches.forEach((watch, matters) -> {
+            if (row == null || matters.test(row)) {
+                due.add(watch);
+            }
+        });
+        due.forEach(Watch::fire);
     }
 
     private void wakeSome() {
@@ -56,12 +65,12 @@ final class Watchers {
     }
 
     final class Watch {
-        private final List<Row> rows;
+        private final List<Interest> interests;
         private final Runnable task;
         private boolean fired;
 
-        private Watch(List<Row> rows, Runnable task) {
-            this.rows = rows;
+        private Watch(List<Interest> interests, Runnable task) {
+            this.interests = interests;
             this.task = task;
         }
 
@@ -70,9 +79,10 @@ final class Watchers {
                 return;
             }
             fired = true;
-            count--;
-            for (Row row : rows) {
-                byRow.computeIfPresent(row, (_, watches) -> watches.remove(this) && watches.isEmpty() ? null : watches);
+            for (Interest interest : interests) {
+                byRow.computeIfPresent(
+                        interest.row,
+                        (_, watches) -> watches.remove(this) != null && watches.isEmpty() ? null : watches);
             }
             woken.add(task);
             waking.request();

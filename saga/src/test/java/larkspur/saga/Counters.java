@@ -28,6 +28,8 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
     LongConsumer bug = _ -> {};
 
     Runnable reportingBug = () -> {};
+    /** How often {@code ten taken} has been asked. */
+    int looks;
 
     Counters(boolean source) {
         this.source = source;
@@ -93,6 +95,13 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
                 new Table<>('O', Empty.getDefaultInstance())
                         .scan(tx, ByteString.EMPTY, ByteString.EMPTY, (_, _) -> ++rows[0] > 0);
                 return UInt64Value.of(rows[0]);
+            }
+            case "ten taken" -> {
+                looks++;
+                if (count(tx, "taken") < 10) {
+                    tx.awaitChange(COUNTS, ByteString.copyFromUtf8("taken"), taken -> taken.getValue() >= 10);
+                }
+                return UInt64Value.of(count(tx, "taken"));
             }
             default -> tx.awaitChange(COUNTS, request.getValueBytes());
         }

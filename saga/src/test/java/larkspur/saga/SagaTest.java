@@ -2,6 +2,9 @@ package larkspur.saga;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import java.time.Duration;
@@ -17,11 +20,13 @@ import larkspur.replication.Assignment;
 import larkspur.replication.StoreId;
 import larkspur.rules.UnreadableException;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 /** The runtime on real Raft groups. The source and the sink have nodes of their own, and the client's node has no store. */
 class SagaTest {
@@ -214,6 +219,96 @@ class SagaTest {
         emitFor(1);
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(answers).containsExactly(UInt64Value.of(1));
+    }
+
+    @Test
+    void aWaitingRequestSleepsThroughChangesThatDoNotMatterToIt() {
+        start(1);
+        assertThat(ask(sink, "taken")).isZero(); // Until the client knows the term, it asks twice.
+        simulation.runFor(Duration.ofSeconds(1));
+        List<Object> answers = new ArrayList<>();
+        client.get(sink).ask(0, StringValue.of("ten taken"), Duration.ofSeconds(60), answers::add, answers::add);
+        emitFor(10);
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(answers).containsExactly(UInt64Value.of(10));
+        assertThat(sink.looks).isEqualTo(2);
+    }
+
+    @Test
+    void waitingRequestsAreBoundedAndCrowdOutNoOther() {
+        start(1);
+        List<Object> answers = new ArrayList<>();
+        for (int i = 0; i < 200_000; i++) {
+            atFirstSource.ask(0, StringValue.of("nothing"), Duration.ofSeconds(5), _ -> {}, answers::add);
+        }
+        assertThat(answers).hasSize(200_000 - Requests.MOST_WAITING).containsOnly(Requests.Failure.OVERLOADED);
+
+        answers.clear();
+        atFirstSource.ask(0, StringValue.of("emit"), Duration.ZERO, answers::add, answers::add);
+        simulation.runFor(Duration.ofSeconds(1));
+        client.get(source).ask(0, StringValue.of("nothing"), Duration.ofSeconds(1), answers::add, answers::add);
+        simulation.runFor(Duration.ofSeconds(10));
+        client.get(source).ask(0, StringValue.of("nothing"), Duration.ofSeconds(1), answers::add, answers::add);
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(answers).containsExactly(UInt64Value.of(1), Requests.Failure.OVERLOADED, UInt64Value.of(0));
+    }
+
+    @Test
+    void aSenderWhoseReplicasWereAllRestoredKeepsItsNewEventsAndSaysWhy() {
+        start(1);
+        emitThenRestore(SOURCE_NODES);
+
+        List<String> errors = errorsOf(Relay.class, () -> emitFor(100));
+
+        assertThat(errors).singleElement().asString().contains("has taken events that", "restore from a backup");
+        assertThat(ask(sink, "taken")).isEqualTo(25);
+        assertThat(ask(source, "outbox rows")).isGreaterThanOrEqualTo(100);
+
+        // Its numbers have passed the sink's mark by now, so the next leader could not tell by itself.
+        cluster.losePower(0);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(ask(sink, "taken")).isEqualTo(25);
+        assertThat(ask(source, "outbox rows")).isGreaterThanOrEqualTo(100);
+    }
+
+    @Test
+    void aSubscriberWhoseReplicasWereAllRestoredTakesNothingPastTheGapAndSaysWhy() {
+        start(1);
+        emitThenRestore(SINK_NODES);
+
+        List<String> errors = errorsOf(Inbox.class, () -> emitFor(100));
+
+        assertThat(errors).singleElement().asString().contains("lacks events from source", "restore from a backup");
+        assertThat(ask(sink, "taken")).isEqualTo(5);
+        assertThat(ask(source, "outbox rows")).isGreaterThanOrEqualTo(100);
+    }
+
+    /** The sink takes 25 events, and then these nodes go back to when it had taken 5. */
+    private void emitThenRestore(List<Integer> nodes) {
+        emitFor(5);
+        simulation.runFor(Duration.ofSeconds(1));
+        Map<Integer, SimulatedDisk> backups = new HashMap<>();
+        nodes.forEach(node -> backups.put(node, cluster.disk(node).backUp()));
+        emitFor(20);
+        simulation.runFor(Duration.ofSeconds(1));
+        nodes.forEach(cluster::kill);
+        nodes.forEach(node -> cluster.disk(node).restore(backups.get(node)));
+        nodes.forEach(cluster::start);
+        simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private List<String> errorsOf(Class<?> origin, Runnable action) {
+        Logger logger = (Logger) LoggerFactory.getLogger(origin);
+        ListAppender<ILoggingEvent> log = new ListAppender<>();
+        log.start();
+        logger.addAppender(log);
+        try {
+            action.run();
+            simulation.runFor(Duration.ofSeconds(5));
+        } finally {
+            logger.detachAppender(log);
+        }
+        return log.list.stream().map(ILoggingEvent::getFormattedMessage).toList();
     }
 
     @Test

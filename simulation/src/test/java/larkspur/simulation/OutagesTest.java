@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import larkspur.load.v1.SeenOrder;
@@ -48,6 +49,28 @@ class OutagesTest {
             assertThat(count(calls, 30, 120, _ -> true) + healthRequests)
                     .as("calls in the outage")
                     .isLessThan(90 * rate / 100);
+        });
+    }
+
+    /** Only the outage clock moves, so nothing but its ticks can wake a reader. */
+    @Test
+    void aWaitingReaderHearsOfEachRoundAsItBegins() {
+        Sale.run(1, 20, sale -> {
+            sale.follow("payment-refusing", 300);
+            sale.idle(25);
+            sale.sellUntil(50);
+            SeenOrder order = sale.placings().getLast().getOrders(0);
+            List<Integer> attempts = new ArrayList<>();
+            while (order.getAttempt() < 5) {
+                SeenOrder next = sale.awaitChange(order);
+                if (next.getAttempt() > order.getAttempt()) {
+                    attempts.add(next.getAttempt());
+                }
+                order = next;
+            }
+            assertThat(attempts).containsExactly(2, 3, 4, 5);
+            sale.sellUntil(125);
+            sale.drain();
         });
     }
 

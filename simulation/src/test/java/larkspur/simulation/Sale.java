@@ -112,6 +112,16 @@ final class Sale {
                 .toList();
     }
 
+    SeenOrder awaitChange(SeenOrder order) {
+        return world.<Exchange>insist(
+                        "a reader",
+                        then -> world.clients.awaitChange(
+                                order,
+                                Duration.ofSeconds(20),
+                                answer -> then.accept(answer.getOrdersCount() > 0 ? answer : null)))
+                .getOrders(0);
+    }
+
     JsonNode backlog() {
         return world.<JsonNode>insist("its status", then -> world.clients.operate("GET", "/v1/cluster", "", then))
                 .get("backlog");

@@ -68,12 +68,7 @@ final class Attempts {
         OutageClock clock = clock(tx, row.getStep());
         OrderRow.Open open = row.getOpen();
         Backoff backoff = Backoff.of(ref.key());
-        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
-        // here for.
-        long unnoticed = Math.min(
-                clock.getUnnoticedMillis() - open.getOutageUnnoticedMillis(),
-                Math.max(0, clock.getNoticedAt() - open.getCountedAt()));
-        long failing = open.getFailingMillis() + unnoticed + clock.getDownMillis() - open.getOutageMillis();
+        long failing = failingMillis(open, clock);
         long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(open.getFailingMillis());
         row.setVersion(row.getVersion() + rounds + clock.getChanges() - open.getOutageChanges())
                 .setReason(Steps.unavailable(row.getStep()))
@@ -106,14 +101,29 @@ final class Attempts {
                         .setNextAttemptAt(delay.getNextAttemptAt()));
     }
 
-    static void awaitChange(Transaction tx, OrderRow row) {
+    /** The clock ticks four times a second, but changes what a reader sees only when it starts, stops or ends a round. */
+    static void awaitChange(Transaction tx, OrderRef ref, OrderRow row) {
         if (isMoving(row)) {
-            clockOf(row.getStep()).awaitChange(tx);
+            OutageClock clock = clock(tx, row.getStep());
+            long changes = clock.getChanges();
+            long failing = failingMillis(row.getOpen(), clock);
+            long nextRound = clock.getDownMillis() + Backoff.of(ref.key()).nextAttemptAt(failing) - failing;
+            clockOf(row.getStep())
+                    .awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
         }
     }
 
     static boolean isMoving(OrderRowOrBuilder row) {
         return row.getStatus() == Status.PENDING || row.getStatus() == Status.REPLAYING;
+    }
+
+    private static long failingMillis(OrderRow.Open open, OutageClock clock) {
+        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
+        // here for.
+        long unnoticed = Math.min(
+                clock.getUnnoticedMillis() - open.getOutageUnnoticedMillis(),
+                Math.max(0, clock.getNoticedAt() - open.getCountedAt()));
+        return open.getFailingMillis() + unnoticed + clock.getDownMillis() - open.getOutageMillis();
     }
 
     private static OrderRow.Open.Builder countedNow(Transaction tx, OrderRow.Open open, OutageClock clock) {

@@ -118,7 +118,7 @@ final class StoredOrder {
 
     void awaitChange() {
         tx.awaitChange(ORDERS, ref.key());
-        Attempts.awaitChange(tx, row);
+        Attempts.awaitChange(tx, ref, row);
     }
 
     Basket basket() {
