@@ -20,6 +20,7 @@ tests:
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+10x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+14950x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
+      - {series: larkspur_certificate_expiry_timestamp_seconds, values: 71280000x80}
       - {series: 'disk_free_bytes{job="larkspur"}', values: 60x80}
       - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
     promql_expr_test:
@@ -46,6 +47,7 @@ tests:
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+10000x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.1"}', values: 0+15000x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
+      - {series: larkspur_certificate_expiry_timestamp_seconds, values: 86400x80}
       - {series: 'disk_free_bytes{job="larkspur"}', values: 20x80}
       - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
     promql_expr_test:
@@ -65,6 +67,7 @@ tests:
           - {labels: '{alertname="LarkspurOrdersTurnedAway"}', value: 1}
           - {labels: '{alertname="LarkspurSlowAccepts"}', value: 1}
           - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
+          - {labels: '{alertname="LarkspurCertificateExpiring"}', value: 1}
 
   - name: a job under another name
     interval: 15s

@@ -114,3 +114,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           runbook: docs/runbook.md#disk-filling
+
+      - alert: LarkspurCertificateExpiring
+        expr: larkspur_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          runbook: docs/security.md#certificates

@@ -9,5 +9,8 @@ rule_files:
 scrape_configs:
   # The rules and the dashboard select this job by its name.
   - job_name: larkspur
+    # Leave these two out if the nodes have no TLS.
+    scheme: https
+    tls_config: {ca_file: ca.pem}
     static_configs:
       - targets: [10.0.0.1:8080, 10.0.0.2:8080, 10.0.0.3:8080]

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -39,36 +40,29 @@ class ConventionsIT {
             Pattern.compile("(?<![\\w\"$])([a-z]+_\\w+)\\b(?![(\"])(?:\\{((?:\"[^\"]*\"|[^\"}])*)})?");
 
     private static final Pattern MATCHER = Pattern.compile("(\\w+)=(~?)\"([^\"]*)\"");
-    private static final HttpClient HTTP = HttpClient.newHttpClient();
 
     private static TestCluster cluster;
+    private static HttpClient http;
     private static List<JsonNode> orders;
     private static List<JsonNode> outageLog;
 
     @BeforeAll
     static void goThroughAnOutage(@TempDir Path dir) throws Exception {
-        var up = Run.command(
-                "up",
-                "--dir=" + dir,
-                "--port=" + ClusterPlan.freePorts(),
-                "--nodes=1",
-                "--shards=1",
-                "--retry-budget=3s");
-        up.environment().put("LARKSPUR_LOG_FORMAT", "json");
-        cluster = new TestCluster(dir);
-        Run.of(up, "").succeeded();
+        cluster = TestCluster.up(
+                dir, Map.of("LARKSPUR_LOG_FORMAT", "json"), "--tls", "--nodes=1", "--shards=1", "--retry-budget=3s");
+        http = cluster.trust().blockingClient();
         Storefront shop = cluster.storefront(0);
         awaitMetric("larkspur_orders_accepted_total 0.0");
         int linesBefore = log().size();
 
-        cluster.payment().setFaults("[{\"fault\": \"refuse\"}]");
+        setFaults("[{\"fault\": \"refuse\"}]");
         orders = IntStream.range(0, STUCK)
                 .mapToObj(_ -> shop.place("ada", Basket.PLAIN))
                 .toList();
         orders.forEach(order -> shop.awaitField(order, "status", "stuck"));
         awaitMetric("larkspur_orders_accepted_total " + (double) STUCK);
         awaitLog("The {} provider is down for {}");
-        cluster.payment().setFaults("[]");
+        setFaults("[]");
         awaitLog("The {} provider is back");
         outageLog = log().stream().skip(linesBefore).toList();
     }
@@ -145,6 +139,13 @@ class ConventionsIT {
         }
     }
 
+    private static void setFaults(String rules) throws Exception {
+        var request = HttpRequest.newBuilder(cluster.payment().url().resolve("/sim/faults"))
+                .PUT(BodyPublishers.ofString(rules));
+        assertThat(http.send(request.build(), BodyHandlers.discarding()).statusCode())
+                .isEqualTo(200);
+    }
+
     private static void awaitMetric(String line) {
         await().atMost(Run.PATIENCE).until(() -> metrics().anyMatch(line::equals));
     }
@@ -163,7 +164,7 @@ class ConventionsIT {
     }
 
     private static Stream<String> metrics() throws Exception {
-        return HTTP.send(
+        return http.send(
                         HttpRequest.newBuilder(cluster.url(0).resolve("/metrics"))
                                 .build(),
                         BodyHandlers.ofString())
@@ -184,7 +185,7 @@ class ConventionsIT {
         HttpResponse answer = await().atMost(Run.PATIENCE)
                 .until(
                         () -> {
-                            var got = HTTP.send(request, BodyHandlers.ofString());
+                            var got = http.send(request, BodyHandlers.ofString());
                             var response = new HttpResponse(
                                     got.statusCode(), headers(got), got.body().getBytes(UTF_8));
                             OpenApi.check(operation(method, template), response);

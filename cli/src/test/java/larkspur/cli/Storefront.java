@@ -12,6 +12,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.function.Predicate;
+import larkspur.transport.Trust;
 import tools.jackson.databind.JsonNode;
 
 /** Places and reads orders through one node, as docs/api.md tells a storefront to. */
@@ -30,20 +31,25 @@ final class Storefront {
 
     private final URI node;
     private final String key;
+    private final Trust trust;
     private final HttpClient http;
 
-    Storefront(URI node, String key) {
-        this(node, key, HttpClient.Version.HTTP_1_1);
+    Storefront(URI node, String key, Trust trust) {
+        this(node, key, trust, HttpClient.Version.HTTP_1_1);
     }
 
-    private Storefront(URI node, String key, HttpClient.Version version) {
+    private Storefront(URI node, String key, Trust trust, HttpClient.Version version) {
+        this.trust = trust;
         this.node = node;
         this.key = key;
-        http = HttpClient.newBuilder().version(version).build();
+        http = HttpClient.newBuilder()
+                .version(version)
+                .sslContext(trust.jdkContext())
+                .build();
     }
 
     Storefront over(HttpClient.Version version) {
-        var storefront = new Storefront(node, key, version);
+        var storefront = new Storefront(node, key, trust, version);
         // The JDK's client reaches cleartext HTTP/2 only by upgrading a first request.
         storefront.send(request("/healthz"));
         return storefront;

@@ -18,7 +18,7 @@ final class TestCluster implements AutoCloseable {
 
     private final Path dir;
 
-    TestCluster(Path dir) {
+    private TestCluster(Path dir) {
         this.dir = dir;
     }
 
@@ -63,7 +63,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     Storefront storefront(int node) {
-        return new Storefront(url(node), file().path("storefront_key").asString());
+        return new Storefront(url(node), file().path("storefront_key").asString(), trust());
     }
 
     Simulator payment() {
