@@ -2,6 +2,15 @@
 <configuration>
   <!-- One of the two appenders is always unused, of which Logback would warn at every start. -->
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
+  <turboFilter class="ch.qos.logback.classic.turbo.DynamicThresholdFilter">
+    <!-- A node's warm-up runs a made-up cluster, whose elections and connections would pass for real ones. -->
+    <key>phase</key>
+    <defaultThreshold>ALL</defaultThreshold>
+    <MDCValueLevelPair>
+      <value>rehearsal</value>
+      <level>ERROR</level>
+    </MDCValueLevelPair>
+  </turboFilter>
   <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>

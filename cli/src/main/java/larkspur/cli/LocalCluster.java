@@ -299,6 +299,9 @@ final class LocalCluster {
                             : "--peer=" + plan.peer(id));
         }
         ca().ifPresent(ca -> options.addAll(List.of("--tls-dir=" + tlsDir(), "--provider-ca=" + ca)));
+        if (!plan.nodeOptions().containsKey("--warm-up")) {
+            options.add("--warm-up=0s");
+        }
         plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
         return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);
     }

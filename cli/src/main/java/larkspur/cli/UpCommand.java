@@ -72,6 +72,12 @@ final class UpCommand implements Callable<Integer> {
             description = "Until a silent node is replaced. Default: 60s.")
     private @Nullable String repairAfter;
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "TIME",
+            description = "Of each node's JVM, at each start. Default here: 0s.")
+    private @Nullable String warmUp;
+
     @Option(names = "--archive", paramLabel = "DIR", description = "A folder for finished orders. Default: none.")
     private @Nullable Path archive;
 
@@ -178,6 +184,7 @@ final class UpCommand implements Callable<Integer> {
         options.compute(
                 "--archive",
                 (_, old) -> archive == null ? old : archive.toAbsolutePath().toString());
+        options.compute("--warm-up", (_, old) -> warmUp == null ? old : warmUp);
         options.compute("--archive-after", (_, old) -> archiveAfter == null ? old : archiveAfter);
         options.compute("--disk-limit", (_, old) -> diskLimit == null ? old : diskLimit);
         options.compute(DRILL, (_, _) -> poisonCustomer);

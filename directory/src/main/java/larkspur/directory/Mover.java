@@ -44,9 +44,16 @@ final class Mover {
         }
         waiting.sort(Comparator.comparing(berth -> !needsRepair(berth)));
         Map<StoreId, List<Integer>> steps = new LinkedHashMap<>();
+        // A node that is about to shed whole groups must not first be given its share of the leaders of those that
+        // stay.
+        boolean copying = waiting.stream()
+                .anyMatch(
+                        berth -> !berth.getTargetList().containsAll(goals.getOrDefault(Berths.idOf(berth), List.of())));
         for (Berth berth : waiting) {
             List<Integer> next = step(berth, goals.getOrDefault(Berths.idOf(berth), berth.getTargetList()));
-            if (mayStart(berth, next)) {
+            boolean mayWait =
+                    copying && !needsRepair(berth) && berth.getTargetList().containsAll(next);
+            if (!mayWait && mayStart(berth, next)) {
                 count(berth, next);
                 steps.put(Berths.idOf(berth), next);
             }

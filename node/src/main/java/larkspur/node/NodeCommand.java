@@ -217,6 +217,14 @@ public final class NodeCommand implements Callable<Integer> {
     Duration repairAfter;
 
     @Option(
+            names = "--warm-up",
+            defaultValue = "20s",
+            paramLabel = "TIME",
+            description =
+                    "The longest that it warms its JVM up on made-up orders before it starts; 0s for none (default: ${DEFAULT-VALUE}).")
+    Duration warmUp;
+
+    @Option(
             names = "--drill-poison-customer",
             paramLabel = "CUSTOMER",
             description = "For drills: payment's handler throws on this customer's orders, until the node is started"
@@ -235,6 +243,7 @@ public final class NodeCommand implements Callable<Integer> {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings.profile()));
             NodeProcess.claimDataDir(settings);
+            NodeProcess.warmUp(settings, warmUp);
             NodeProcess.run(settings, security, News.getDefaultInstance(), archive, diskLimitBytes);
         } else {
             Applicant applicant = checked(this::applicant);
@@ -244,6 +253,7 @@ public final class NodeCommand implements Callable<Integer> {
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
             NodeProcess.claimDataDir(settings);
             applicant.remember(welcome);
+            NodeProcess.warmUp(settings, warmUp);
             NodeProcess.run(settings, security, welcome.getMap(), archive, diskLimitBytes);
         }
         return 0;

@@ -53,6 +53,12 @@ final class NodeProcess {
                 settings.clusterSecret());
     }
 
+    static void warmUp(NodeSettings settings, Duration longest) throws InterruptedException {
+        if (longest.isPositive() && !new DiskRoom(settings.dataDir(), OptionalLong.empty()).isShort()) {
+            Rehearsal.run(settings.dataDir(), longest);
+        }
+    }
+
     /**
      * Returns only by throwing. On SIGTERM it hands its leaderships on; it has nothing to save.
      *

@@ -97,6 +97,10 @@ public final class PeerNetwork implements Network, AutoCloseable {
         });
     }
 
+    public InetSocketAddress address() {
+        return (InetSocketAddress) listener.localAddress();
+    }
+
     /** Says where the nodes that are not listed are, or null while that is unknown. Such a node can still dial this one. */
     public void locateOthers(IntFunction<@Nullable InetSocketAddress> addresses) {
         others = addresses;

@@ -1,0 +1,162 @@
+package larkspur.node;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import larkspur.api.HttpApi;
+import larkspur.api.Keys;
+import larkspur.replication.DiskStores;
+import larkspur.replication.Limits;
+import larkspur.saga.Surroundings;
+import larkspur.storage.FileDisk;
+import larkspur.transport.Http2Client;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpHandler;
+import larkspur.transport.HttpServer;
+import larkspur.transport.NettyLoop;
+import larkspur.transport.Pace;
+import larkspur.transport.PeerNetwork;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.MDC;
+
+/**
+ * Warms the JVM up before the node starts. On one core, code that is not yet compiled carries a fraction of a node's load, so a
+ * node that took its shards back at once would turn their orders away. This runs a throw-away cluster of three on loopback, with
+ * made-up shoppers and providers. It shares nothing with the real node but the compiled code.
+ */
+final class Rehearsal {
+    private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+    private static final String FOLDER = "rehearsal";
+    private static final int NODES = 3;
+    private static final int SHOPPERS = 300;
+    private static final int ENOUGH_ORDERS = 30_000;
+    private static final Duration LOOK = Duration.ofMillis(100);
+    private static final Limits LIMITS = new Limits(4 << 20, 4, 32 << 20, Duration.ofSeconds(3), 1 << 16, 1 << 20);
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private final NettyLoop loop = new NettyLoop("rehearsal", new Pace());
+    private final RandomGenerator random = new SplittableRandom();
+    private final String secret = UUID.randomUUID().toString();
+    private final Extras extras = new Extras(loop, random);
+    private final List<PeerNetwork> networks = new ArrayList<>();
+    private final List<DiskStores> folders = new ArrayList<>();
+
+    private Rehearsal() {}
+
+    /** Returns how many orders were confirmed, once that is enough or the time is up. */
+    static int run(Path dataDir, Duration longest) throws InterruptedException {
+        long endNanos = System.nanoTime() + longest.toNanos();
+        LOG.info("Warming up, for {} s at most", longest.toSeconds());
+        // This also refuses at once a folder that another node is using.
+        try (FileDisk disk = new FileDisk(dataDir)) {
+            disk.delete(FOLDER);
+            Rehearsal rehearsal = new Rehearsal();
+            int confirmed = rehearsal.play(dataDir.resolve(FOLDER), endNanos);
+            disk.delete(FOLDER);
+            LOG.info("Warmed up on {} made-up orders", confirmed);
+            return confirmed;
+        }
+    }
+
+    private int play(Path folder, long endNanos) throws InterruptedException {
+        try (loop) {
+            loop.call(() -> start(folder));
+            while (System.nanoTime() - endNanos < 0 && loop.call(extras::confirmed) < ENOUGH_ORDERS) {
+                Thread.sleep(LOOK);
+            }
+            networks.forEach(PeerNetwork::close);
+            return loop.call(extras::confirmed);
+        } finally {
+            folders.forEach(DiskStores::close);
+        }
+    }
+
+    private List<HttpClient> start(Path folder) {
+        // The log shows only errors from this thread.
+        MDC.put("phase", "rehearsal");
+        URI providers = serve(extras::provide);
+        List<URI> labels = IntStream.range(0, NODES)
+                .mapToObj(node -> URI.create("http://rehearsal.invalid:" + (1 + node)))
+                .toList();
+        Duration hour = Duration.ofHours(1);
+        ClusterSettings cluster = new ClusterSettings(
+                labels,
+                labels.stream()
+                        .map(url -> NodeSettings.defaultPeer("--nodes", url))
+                        .toList(),
+                1,
+                Map.of(),
+                List.of(providers),
+                List.of(providers),
+                new Keys(List.of(Extras.KEY), List.of(UUID.randomUUID().toString()), List.of()),
+                ENOUGH_ORDERS,
+                hour,
+                hour,
+                hour,
+                hour);
+        List<HttpClient> nodes = IntStream.range(0, NODES)
+                .mapToObj(id -> new NodeSettings(
+                        id,
+                        NodeSettings.founder(cluster, id, ""),
+                        folder.resolve("node-" + id),
+                        "loopback",
+                        secret,
+                        Optional.empty(),
+                        cluster))
+                .map(settings -> client(serve(startNode(settings, providers))))
+                .toList();
+        for (int shopper = 0; shopper < SHOPPERS; shopper++) {
+            loop.schedule(Duration.ofMillis(10L * shopper), () -> extras.shop(nodes));
+        }
+        return nodes;
+    }
+
+    private HttpHandler startNode(NodeSettings settings, URI providers) {
+        PeerNetwork network = new PeerNetwork(loop, settings.id(), ANY_PORT, List.of(), FOLDER, secret, null);
+        network.locateOthers(node -> networks.get(node).address());
+        networks.add(network);
+        DiskStores stores =
+                new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, LIMITS);
+        folders.add(stores);
+        Node node = Node.start(
+                settings,
+                new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
+                stores.stores(),
+                stores.disk(),
+                List.of(client(providers)),
+                List.of(client(providers)),
+                new Strain(() -> false, () -> false, () -> false),
+                Optional.empty());
+        return new HttpApi(
+                loop,
+                node.cluster(),
+                settings.cluster().keys(),
+                InstantSource.system(),
+                random,
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+    }
+
+    private URI serve(HttpHandler handler) {
+        InetSocketAddress address = HttpServer.start(loop, ANY_PORT, HttpApi.MAX_BODY_BYTES, handler)
+                .address();
+        return URI.create("http://localhost:" + address.getPort());
+    }
+
+    private HttpClient client(URI url) {
+        return new Http2Client(loop, url);
+    }
+}
