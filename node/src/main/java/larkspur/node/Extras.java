@@ -30,9 +30,6 @@ final class Extras {
             "/v1/capture", List.of("captured"),
             "/v1/void", List.of("voided"),
             "/v1/release", List.of("released"));
-    private static final String BASKET = """
-            {"lines":[%s],"currency":"USD","payment_token":"tok_%x","ship_to":{"name":"%s",\
-            "line1":"%d High Street","city":"Springfield","postal_code":"12345","country":"US"}}""";
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -95,7 +92,9 @@ final class Extras {
                 .mapToObj(_ -> "{\"sku\":\"SKU-%d\",\"quantity\":1,\"unit_price\":%d}"
                         .formatted(random.nextInt(1_000_000), random.nextInt(1, 20_000)))
                 .collect(Collectors.joining(","));
-        return BASKET.formatted(
+        return """
+            {"lines":[%s],"currency":"USD","payment_token":"tok_%x","ship_to":{"name":"%s",\
+            "line1":"%d High Street","city":"Springfield","postal_code":"12345","country":"US"}}""".formatted(
                 lines, random.nextLong(), random.nextInt(10) == 0 ? "Zoë Shopper" : "A. Shopper", random.nextInt(999));
     }
 
