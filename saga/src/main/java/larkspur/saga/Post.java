@@ -1,5 +1,6 @@
 package larkspur.saga;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Post {
     private final Receiver receiver;
     private final Map<StoreId, Leadership> hearsay = new HashMap<>();
     private final Set<StoreId> unanswered = new HashSet<>();
+    private final BitSet silent = new BitSet();
 
     Post(Surroundings world, Stores stores, Placement placement, Receiver receiver) {
         this.world = world;
@@ -54,6 +56,7 @@ final class Post {
         for (int node : placement.nodesOf(placement.groupOf(store))) {
             if (node != world.node()) {
                 unanswered.add(placement.groupOf(store));
+                silent.set(node);
                 send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
             }
         }
@@ -62,6 +65,11 @@ final class Post {
     /** Whether no replica has answered since the store was last doubted. */
     boolean isUnanswered(StoreId store) {
         return unanswered.contains(placement.groupOf(store));
+    }
+
+    /** Whether the node has yet to answer the last question of who leads. */
+    boolean isSilent(int node) {
+        return silent.get(node);
     }
 
     /** Never delivers within this call. */
@@ -95,6 +103,7 @@ final class Post {
             }
         } else if (message.hasLeader() || message.hasNoLeaderKnown()) {
             unanswered.remove(placement.groupOf(store));
+            silent.clear(from);
             if (message.hasLeader()) {
                 hear(placement.groupOf(store), message.getLeader());
             }

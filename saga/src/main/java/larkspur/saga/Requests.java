@@ -38,6 +38,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private static final Duration SUSPICIOUS_SILENCE = Duration.ofMillis(200);
     /** A node that hears none of a shard's replicas for this long is cut off, and its clients had better try another. */
     private static final Duration CUT_OFF = Duration.ofSeconds(1);
+    /** The same if only the leader is silent. Had it died, the others would have named another by now. */
+    private static final Duration LINK_CUT = Duration.ofSeconds(2);
 
     private static final int MOST_HURRIED = 200_000;
 
@@ -159,6 +161,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         Leadership leader;
         long heardNanos;
         long inTouchNanos;
+        long leaderInTouchNanos;
         /** Until then a new request gets no patience of its own. */
         long cutOffUntilNanos = loop.nanoTime();
 
@@ -176,6 +179,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 heardNanos = loop.nanoTime();
                 if (heardNanos - cutOffUntilNanos >= 0) {
                     inTouchNanos = heardNanos;
+                    leaderInTouchNanos = heardNanos;
                 }
                 if (leader.term() == 0) {
                     post.doubt(store);
@@ -206,7 +210,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
             if (!post.isUnanswered(store)) {
                 inTouchNanos = loop.nanoTime();
-            } else if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos()) {
+            }
+            if (!post.isSilent(post.leadership(store).node())) {
+                leaderInTouchNanos = loop.nanoTime();
+            }
+            if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos()
+                    || loop.nanoTime() - leaderInTouchNanos > LINK_CUT.toNanos()) {
                 cutOffUntilNanos = loop.nanoTime() + CUT_OFF.toNanos();
                 post.doubt(store);
                 all().forEach(request -> request.fail(Failure.UNAVAILABLE));
@@ -316,6 +325,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         void reply(R reply) {
             route.heardNanos = loop.nanoTime();
             route.inTouchNanos = route.heardNanos;
+            route.leaderInTouchNanos = route.heardNanos;
             if (finish()) {
                 onReply.accept(reply);
             }
