@@ -57,3 +57,23 @@ took about 30% of the core, so its flags probably matter as much as the last ste
 
 It held each request for 3 s, although another node led its shard after 1.3 s. Replicas now always answer the question of who
 leads, and a node that has had no answer for a second says `unavailable`, and goes on saying so until one comes.
+
+With only the link to the leader cut, the others answered and so requests were still held for 3 s. A leader that stays silent
+for 2 s, while nobody names another, now counts the same. That is shown in `SagaTest`, and was not run on real processes.
+
+## A node that is slow, and not overloaded
+
+The outside check stopped a node for 160 ms in every 200, at 100 orders/s. It refused all orders of its shards, since its loop was
+late and nothing asked whether refusing would help. On one-core machines a cold compiler or a neighbour did the same for a second
+or so, and `Retry-After` made seconds of what would have been a short queue.
+
+A late loop now takes orders from a reserve, which starts as a second's worth at its recent rate and refills at 300 a second.
+A plain delay before shedding was not built: it puts no bound on what a surge brings in meanwhile. One run each:
+
+| Three nodes, 100 orders/s, one slowed as above for 8 s | Tries told `overloaded` | Accept p99 | Longest |
+|---|---|---|---|
+| Before | 368 | 8,716 ms | 9,634 ms |
+| With the reserve | 0 | 175 ms | 217 ms |
+
+One node on one core then settled 5,785 `flash` orders a second of 6,500 offered, and 5,874 of 13,000. The slow node still keeps
+its leaderships. The simulation's nodes have a floor of one order a second, or its overloads would refuse nothing.

@@ -85,7 +85,7 @@ public record Node(Cluster cluster, Directory directory, Archive archive) {
 
         Saga saga = new Saga(world, stores, placement, participants);
         Reports reports = new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate));
-        Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded());
+        Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
         DiskWatch filling = new DiskWatch(
                 world, Topic.DISK_FILLING, settings.shards(), placement::nodesOfShard, strain.diskFilling());
         Archive archive = new Archive(

@@ -39,6 +39,8 @@ final class NodeProcess {
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
     /** A loop that runs this late already has more work than it can do within the latency limits. */
     private static final Duration OVERLOAD_LAG = Duration.ofMillis(50);
+    /** Orders that a late loop takes all the same: about a tenth of what one core can. */
+    private static final int FLOOR_PER_SECOND = 300;
     /** Lets requests that were forwarded during the hand-over get their answers. */
     private static final Duration LAST_ANSWERS = Duration.ofMillis(200);
 
@@ -108,7 +110,11 @@ final class NodeProcess {
                 folder.disk(),
                 clients(loop, security.providers(), settings.cluster().paymentUrls()),
                 clients(loop, security.providers(), settings.cluster().warehouseUrls()),
-                new Strain(() -> loop.lagNanos() > OVERLOAD_LAG.toNanos(), room::isShort, room::isFilling),
+                new Strain(
+                        () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
+                        FLOOR_PER_SECOND,
+                        room::isShort,
+                        room::isFilling),
                 archive);
         List<Seat> seats = node.directory().atlas().seats();
         network.locateOthers(

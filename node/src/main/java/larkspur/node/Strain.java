@@ -5,7 +5,9 @@ import java.util.function.BooleanSupplier;
 /**
  * What makes a node turn new orders away, or archive sooner. All are asked on the loop.
  *
+ * @param floorPerSecond the orders that it takes however overloaded it is
  * @param shortOfDisk it has little more room than open orders and compaction need to finish
  * @param diskFilling it will be short unless orders leave
  */
-public record Strain(BooleanSupplier overloaded, BooleanSupplier shortOfDisk, BooleanSupplier diskFilling) {}
+public record Strain(
+        BooleanSupplier overloaded, int floorPerSecond, BooleanSupplier shortOfDisk, BooleanSupplier diskFilling) {}

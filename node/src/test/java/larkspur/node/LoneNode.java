@@ -58,7 +58,7 @@ final class LoneNode {
                                     new SimulatedDisk(simulation.newRandom()),
                                     List.of(client),
                                     List.of(client),
-                                    new Strain(() -> false, () -> false, () -> false),
+                                    new Strain(() -> false, 0, () -> false, () -> false),
                                     Optional.empty())
                             .cluster();
                 })

@@ -5,9 +5,13 @@ import java.util.function.BooleanSupplier;
 import larkspur.platform.Loop;
 
 /**
- * Decides whether a node takes new work. It takes none while it is overloaded. The news of that comes late, so a node that
- * then took all that was offered would bury itself before it heard. Until it has been left in peace for a while, it therefore
- * takes only somewhat more than it has lately been able to.
+ * Decides whether a node takes new work. The news that it is overloaded comes late, so a node that then took all that was
+ * offered would bury itself before it heard. Until it has been left in peace for a while, it therefore takes only somewhat
+ * more than it has lately been able to.
+ *
+ * <p>While it is overloaded it takes only from a reserve. That starts as a second's work, since most spells of lag end by
+ * themselves, and a short queue costs a shopper far less than being sent away. It then refills at a floor: a node that is late
+ * with so little to do is slow for some other reason, which refusing would not cure.
  */
 final class Admission {
     private static final double HEADROOM = 1.3;
@@ -18,16 +22,21 @@ final class Admission {
 
     private final Loop loop;
     private final BooleanSupplier overloaded;
+    private final int floorPerSecond;
     private double takenPerSecond;
     private double credit;
+    private double reserve;
+    private boolean onReserve;
     private long countedAt;
     private boolean inSpell;
     private long spellBeganAt;
     private long refusedAt;
 
-    Admission(Loop loop, BooleanSupplier overloaded) {
+    Admission(Loop loop, BooleanSupplier overloaded, int floorPerSecond) {
         this.loop = loop;
         this.overloaded = overloaded;
+        this.floorPerSecond = floorPerSecond;
+        this.reserve = floorPerSecond;
         this.countedAt = loop.nanoTime();
     }
 
@@ -42,7 +51,11 @@ final class Admission {
         takenPerSecond /= 1 + seconds / (strained ? 4 * MEMORY_SECONDS : MEMORY_SECONDS);
         double allowed = Math.max(LEAST_PER_SECOND, HEADROOM * takenPerSecond);
         credit = inSpell ? Math.min(credit + allowed * seconds, allowed * BURST_SECONDS) : allowed * BURST_SECONDS;
-        if (!strained && credit >= 1) {
+        onReserve = strained || credit < 1;
+        reserve = onReserve || inSpell
+                ? reserve + Math.clamp(floorPerSecond - reserve, 0, floorPerSecond * seconds)
+                : Math.max(floorPerSecond, takenPerSecond);
+        if (!onReserve || reserve >= 1) {
             return true;
         }
         if (!inSpell) {
@@ -53,8 +66,13 @@ final class Admission {
         return false;
     }
 
+    /** Follows a yes at once. */
     void take() {
-        credit--;
+        if (onReserve) {
+            reserve--;
+        } else {
+            credit--;
+        }
         takenPerSecond += 1 / MEMORY_SECONDS;
     }
 

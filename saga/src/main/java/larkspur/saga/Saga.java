@@ -46,10 +46,11 @@ public final class Saga {
      * Opens the way for requests to one of the services, from this node and to it.
      *
      * @param overloaded whether this node should turn new work away
+     * @param floorPerSecond how much it takes all the same
      */
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
-            Answerer<Q, R> service, BooleanSupplier overloaded) {
-        Admission admission = new Admission(world.loop(), overloaded);
+            Answerer<Q, R> service, BooleanSupplier overloaded, int floorPerSecond) {
+        Admission admission = new Admission(world.loop(), overloaded, floorPerSecond);
         Requests<Q, R> requests =
                 new Requests<>(world, post, service, new Desk<>(world, service, this::reign, admission), admission);
         desks.put(service.name(), requests);

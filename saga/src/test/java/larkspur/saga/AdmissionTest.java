@@ -12,7 +12,8 @@ class AdmissionTest {
 
     private final Simulation simulation = new Simulation(1);
     private double lagMillis;
-    private final Admission admission = new Admission(simulation.loop(), () -> lagMillis > 50);
+    private boolean slow;
+    private final Admission admission = new Admission(simulation.loop(), () -> slow || lagMillis > 50, 300);
     private int queued;
     private int mostQueued;
 
@@ -37,6 +38,26 @@ class AdmissionTest {
         lagMillis = 130;
 
         assertThat(offer(4, 2000)).isGreaterThan(1850 * 4);
+    }
+
+    @Test
+    void aShortSpellOfLagTurnsNobodyAway() {
+        offer(4, 3000);
+        slow = true;
+        assertThat(offer(4, 900)).isEqualTo(3600);
+        slow = false;
+        assertThat(offer(4, 2000)).isEqualTo(8000);
+    }
+
+    @Test
+    void aNodeThatStaysSlowTakesItsFloorEvenInBursts() {
+        slow = true;
+        for (int pause = 0; pause < 50; pause++) {
+            offer(0, 199);
+            assertThat(offer(50, 1)).isEqualTo(50);
+        }
+        offer(4, 1000);
+        assertThat(offer(4, 10_000)).isBetween(2990, 3010);
     }
 
     /** Returns how many were taken. */

@@ -333,6 +333,24 @@ class SagaTest {
     }
 
     @Test
+    void aNodeThatCannotReachTheLeaderSaysSoQuicklyAlthoughOthersAnswer() {
+        start(1);
+        assertThat(ask(source, "emitted")).isZero();
+        simulation.network().cut(CLIENT, 0);
+        List<Object> answers = new ArrayList<>();
+        client.get(source).ask(0, StringValue.of("emitted"), Duration.ZERO, answers::add, answers::add);
+        simulation.runFor(Duration.ofMillis(2400));
+        assertThat(answers).containsExactly(Requests.Failure.UNAVAILABLE);
+
+        client.get(source).ask(0, StringValue.of("emitted"), Duration.ZERO, answers::add, answers::add);
+        simulation.runFor(Duration.ofMillis(50));
+        assertThat(answers).hasSize(2);
+        simulation.network().heal();
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(ask(source, "emitted")).isZero();
+    }
+
+    @Test
     void overloadTurnsAwayOnlyNewWork() {
         start(1);
         overloaded = true;
@@ -385,7 +403,7 @@ class SagaTest {
                     stores.place(
                             group, Assignment.founding(placement.nodesOf(group)), store -> saga.lead(group, store));
                 }
-                var requests = saga.requestsTo(service, () -> overloaded);
+                var requests = saga.requestsTo(service, () -> overloaded, 0);
                 if (process.node() == CLIENT) {
                     client.put(service, requests);
                 } else if (process.node() == 0 && service.equals(source)) {

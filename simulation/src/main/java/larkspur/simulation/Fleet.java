@@ -279,7 +279,8 @@ final class Fleet {
                 cluster.disk(node),
                 List.of(client(process, Provider.PAYMENT)),
                 List.of(client(process, Provider.WAREHOUSE)),
-                new Strain(() -> host.overloaded, () -> host.shortOfDisk, () -> host.shortOfDisk),
+                // A real node's floor is above the rates here, so with it no order would be turned away.
+                new Strain(() -> host.overloaded, 1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop));
         HttpApi api = new HttpApi(
                 loop,

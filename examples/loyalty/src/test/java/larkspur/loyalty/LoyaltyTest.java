@@ -114,7 +114,8 @@ class LoyaltyTest {
         }
         var saga = new Saga(world, stores, new OneGroup(), participants);
         doors.put(
-                process.node(), new Doors(saga.requestsTo(intake, () -> false), saga.requestsTo(loyalty, () -> false)));
+                process.node(),
+                new Doors(saga.requestsTo(intake, () -> false, 0), saga.requestsTo(loyalty, () -> false, 0)));
         stores.place(GROUP, Assignment.founding(NODES), store -> saga.lead(GROUP, store));
     }
 
