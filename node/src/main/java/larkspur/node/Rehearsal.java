@@ -139,7 +139,7 @@ final class Rehearsal {
                 stores.disk(),
                 List.of(client(providers)),
                 List.of(client(providers)),
-                new Strain(() -> false, () -> false, () -> false),
+                new Strain(() -> false, 0, () -> false, () -> false),
                 Optional.empty());
         return new HttpApi(
                 loop,
