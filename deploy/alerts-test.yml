@@ -48,6 +48,7 @@ tests:
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.1"}', values: 0+15000x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="+Inf"}', values: 0+15000x80}
       - {series: larkspur_certificate_expiry_timestamp_seconds, values: 86400x80}
+      - {series: 'larkspur_archive_failures_total{of="write"}', values: 0+7x80}
       - {series: 'disk_free_bytes{job="larkspur"}', values: 20x80}
       - {series: 'disk_total_bytes{job="larkspur"}', values: 100x80}
     promql_expr_test:
@@ -68,6 +69,7 @@ tests:
           - {labels: '{alertname="LarkspurSlowAccepts"}', value: 1}
           - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
           - {labels: '{alertname="LarkspurCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="LarkspurArchiveFailing"}', value: 1}
 
   - name: a job under another name
     interval: 15s

@@ -121,3 +121,11 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
           runbook: docs/security.md#certificates
+
+      - alert: LarkspurArchiveFailing
+        expr: increase(larkspur_archive_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} fails to {{ $labels.of }} archived orders"
+          runbook: docs/runbook.md#archive-failing

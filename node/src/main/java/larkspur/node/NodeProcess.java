@@ -121,7 +121,7 @@ final class NodeProcess {
                 id -> id < seats.size() ? peer(seats.get(id).getProfile().getPeer()) : null);
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
-        archive.ifPresent(_ -> NodeMetrics.show(node.archive(), registry));
+        NodeMetrics.show(node.archive(), registry);
         security.report(registry);
         HttpServer.start(
                 loop,

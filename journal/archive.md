@@ -1,0 +1,44 @@
+# Getting finished orders off the nodes
+
+At 3,000 orders/s and about 220 bytes a replica, twelve nodes each gain 14 GB a day. The hard part is not the copy but the list: a
+customer's orders must be found among years of files, with a bounded number of reads and nothing on the nodes for each order.
+
+## Where the index lives
+
+Only the last of these was built. The others were turned down on paper, so their numbers are estimates.
+
+| Option | Why not |
+|---|---|
+| A row on the nodes for each customer, pointing at a chain in the archive | In a sale nearly every order has a new customer, so it grows with the orders until 40 million: 0.35 to 1 GB a node. It would have kept new customers' lists up while the archive is down, which the chosen design does not |
+| Sorted files of whole orders, merged as in an LSM tree | Merging deletes the only copy of old orders, while a deposed leader or a slow reader may still name it. That is the code most likely to lose data |
+| One tree of indexes for a shard | Its largest merge would be tens of GB after a year, and would not survive a change of leader |
+| **Orders written once, and only their indexes merged, in slices that split** | A merge is at most about a million keys. Nothing is deleted, at the price of replaced indexes that stay |
+
+There is no index by time on the nodes either, which would cost every order a row. A sweep reads the orders in key order, three
+times in an age, and so yields sorted batches, and finds orders from before the archive was turned on.
+
+## Why nothing is lost
+
+- One function deletes an order, and only at the version that was copied. It is asked to only after the shelving has committed, and
+  that only after both files were read back.
+- A file's name is its checksum, and it starts with random bytes, so each name is written once. Without those bytes, two leaders
+  would write the same batch under the same name, and the later write could damage a file that already counted.
+- The archivist is a client of the shard, with no rights from being its leader. Two at once are settled by the edition, so
+  leases, terms and moves don't enter the argument. A late or repeated release deletes only a version that is in the index.
+- A lookup is answered in the same transaction as the rows on the nodes, and names files that never change. So a list that races
+  with a release sees each order in one place or both.
+- The worst likely mistake is `--archive /var/archive` on machines that don't share it: every read-back passes, and the orders then have
+  one copy on a node's disk. So a second node must find the label first.
+
+## Finished is not the last word
+
+I first took a final order with nothing owed for immutable. It is not: intake never hears that stock has released the goods, only
+that it could not, and that can be days later. Such an event would have been retried for ever as poison. It now waits in a table
+while the order is fetched back.
+
+## Deleting frees nothing
+
+The first run on real disks archived 9,673 orders and then refused the other 87,503 with `storage_full`, for good. RocksDB keeps
+deleted rows until it merges the whole store, which takes more writes, which the shard was refusing. The simulation could not show
+this, since its rows are in memory. The same run showed that a log of 32 segments of 340 KiB swells to 38 MiB under overload, since
+a recycled segment keeps the size that it grew to. A small limit now gets eight larger ones.
