@@ -2,6 +2,7 @@ package larkspur.archive;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -18,6 +19,9 @@ final class Blocks implements AutoCloseable {
 
     /** Far more than a block has. A damaged length must not exhaust the heap. */
     private static final int MOST_BYTES = 16 << 20;
+
+    /** Making one costs as much as reading a block. */
+    private static final ThreadLocal<ZstdDecompressCtx> READER = ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setChecksum(true);
     private final ByteArrayOutputStream file = new ByteArrayOutputStream();
@@ -43,7 +47,7 @@ final class Blocks implements AutoCloseable {
         Block block;
         try {
             int size = Math.clamp(Zstd.getFrameContentSize(frame), 0, MOST_BYTES);
-            block = Block.parseFrom(Zstd.decompress(frame, size));
+            block = Block.parseFrom(READER.get().decompress(frame, size));
         } catch (ZstdException | InvalidProtocolBufferException | IndexOutOfBoundsException e) {
             throw new IOException(file + " is damaged: " + e.getMessage(), e);
         }

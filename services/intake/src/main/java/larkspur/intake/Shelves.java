@@ -2,7 +2,9 @@ package larkspur.intake;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.Catalog;
@@ -10,6 +12,7 @@ import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
+import larkspur.intake.v1.SliceEnds;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
 import larkspur.rules.Table;
@@ -25,6 +28,9 @@ final class Shelves {
 
     private static final Cell<Catalog> CATALOG = new Cell<>('c', Catalog.getDefaultInstance());
     private static final Table<Slice> SLICES = new Table<>('x', Slice.getDefaultInstance());
+
+    /** Every list finds its slice here, in memory, since a scan for it would cost more than the rest of the list. */
+    private static final Cell<SliceEnds> ENDS = new Cell<>('y', SliceEnds.getDefaultInstance());
 
     private Shelves() {}
 
@@ -67,7 +73,15 @@ final class Shelves {
                 || (catalog.getEdition() > 0 && !shelve.getArchive().equals(catalog.getArchive()))) {
             return false;
         }
-        shelve.getSlicesList().forEach(slice -> SLICES.put(tx, slice.getTo(), slice));
+        for (Slice slice : shelve.getSlicesList()) {
+            SLICES.put(tx, slice.getTo(), slice);
+            int place = placeOf(tx, slice.getTo());
+            if (place < 0) {
+                List<ByteString> ends = new ArrayList<>(ENDS.get(tx).getEndsList());
+                ends.add(-place - 1, slice.getTo());
+                ENDS.set(tx, SliceEnds.newBuilder().addAllEnds(ends).build());
+            }
+        }
         CATALOG.set(
                 tx,
                 catalog.toBuilder()
@@ -98,11 +112,17 @@ final class Shelves {
 
     private static List<Slice> overlapping(Transaction tx, ByteString from, ByteString to) {
         List<Slice> slices = new ArrayList<>();
-        SLICES.scan(
-                tx,
-                ByteString.EMPTY,
-                Bytes.next(from),
-                (end, slice) -> slices.add(slice) && Bytes.compare(end, to) < 0);
+        List<ByteString> ends = ENDS.get(tx).getEndsList();
+        for (ByteString end : ends.subList(Math.abs(placeOf(tx, from) + 1), ends.size())) {
+            slices.add(Objects.requireNonNull(SLICES.get(tx, end), "a slice has no row"));
+            if (Bytes.compare(end, to) >= 0) {
+                break;
+            }
+        }
         return slices;
+    }
+
+    private static int placeOf(Transaction tx, ByteString end) {
+        return Collections.binarySearch(ENDS.get(tx).getEndsList(), end, Bytes::compare);
     }
 }
