@@ -12,6 +12,8 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
 import com.google.protobuf.StringValue;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -250,6 +252,43 @@ class TlsTest {
                     .isInstanceOf(HttpClient.NotSent.class)
                     .asString()
                     .contains("gone silent");
+        }
+    }
+
+    /** Netty's own close would go on sending, and a call that has timed out must not arrive later. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aConnectionWithUnsentBytesClosesAtOnce(boolean orderly) throws IOException {
+        var sockets = ((JdkSslContext) identity("good").forCallers).context().getServerSocketFactory();
+        try (ServerSocket listener = sockets.createServerSocket(0, 1, Rig.ANY_PORT.getAddress())) {
+            var address = InetSocketAddress.createUnresolved(HOST, listener.getLocalPort());
+            var connected = new CompletableFuture<Channel>();
+            Sockets.connect(
+                    rig.loop,
+                    address,
+                    connected::complete,
+                    cause -> connected.completeExceptionally(new IOException(cause)));
+            Channel channel = connected.join();
+            Outflow outflow = rig.loop.call(() -> {
+                Outflow installed = new Outflow(rig.loop, channel, () -> {});
+                Tls.dial(trust().context(), channel, address);
+                installed.pack().writeZero(32 << 20);
+                return installed;
+            });
+            try (Socket stalled = listener.accept()) {
+                assertThat(stalled.getInputStream().read()).isZero();
+
+                assertThat(rig.loop.call(() -> {
+                            assertThat(outflow.unsentBytes()).isPositive();
+                            if (orderly) {
+                                var _ = channel.close();
+                            } else {
+                                outflow.abort();
+                            }
+                            return channel.isOpen();
+                        }))
+                        .isFalse();
+            }
         }
     }
 
