@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
+import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +38,27 @@ class MishapsTest {
         town.run(15);
         town.loseAsksTo.clear();
         town.awaitSettledOn(0, 1, 2, 3);
+    }
+
+    @Test
+    void aLeaderThatHearsOnlyItsLearnerGivesWay() {
+        Town town = new Town(1, 3);
+        town.neverCaughtUp.add(3);
+        town.join(0, 3);
+        town.run(15);
+        Stores.ReplicaStatus moving = town.cluster.stores(3).status().stream()
+                .filter(replica -> replica.members().getLearnersList().contains(3))
+                .findFirst()
+                .orElseThrow();
+        int leader = Objects.requireNonNull(moving.leadership()).node();
+
+        // They still hear its heartbeats, so they won't stand until it stops.
+        List.of(1, 2).forEach(step -> town.simulation.network().cut((leader + step) % 3, leader));
+        town.run(10);
+        assertThat(town.cluster.stores((leader + 1) % 3).leadership(moving.id()))
+                .isNotNull()
+                .extracting(Stores.Leadership::node)
+                .isNotEqualTo(leader);
     }
 
     @Test

@@ -25,6 +25,7 @@ import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.testkit.Tap;
+import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with a real directory, whose groups each count, and check that no count that committed is lost. */
 final class Town {
@@ -37,6 +38,8 @@ final class Town {
     final SimulatedCluster cluster;
     /** The start gates' questions to these nodes don't arrive. */
     final Set<Integer> loseAsksTo = new HashSet<>();
+    /** These nodes stay learners, as if their snapshots were huge. */
+    final Set<Integer> neverCaughtUp = new HashSet<>();
 
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
@@ -46,7 +49,7 @@ final class Town {
         simulation = new Simulation(seed);
         founding = new Founding(
                 IntStream.range(0, founders).mapToObj(Town::profile).toList(), SHARDS, List.of("count"), Map.of());
-        cluster = new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::losingAsks, this::boot);
+        cluster = new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::tapped, this::boot);
         IntStream.range(0, founders).forEach(cluster::start);
         awaitCounting();
     }
@@ -55,13 +58,21 @@ final class Town {
         return Profile.newBuilder().setUrl("node" + node).build();
     }
 
-    private Machine losingAsks(Machine machine) {
+    private Machine tapped(Machine machine) {
         Network network = new Tap(
                 machine.network(),
-                (to, _, message) -> loseAsksTo.contains(to) && message instanceof Envelope envelope && envelope.hasAsk()
-                        ? null
-                        : message);
+                (to, _, message) ->
+                        message instanceof Envelope envelope ? pass(machine.node(), to, envelope) : message);
         return machine.with(network, machine.disk());
+    }
+
+    private @Nullable Envelope pass(int from, int to, Envelope envelope) {
+        if (envelope.hasRaft() && neverCaughtUp.contains(from)) {
+            return envelope.toBuilder()
+                    .setRaft(envelope.getRaft().toBuilder().setCanLead(false))
+                    .build();
+        }
+        return envelope.hasAsk() && loseAsksTo.contains(to) ? null : envelope;
     }
 
     private void boot(SimulatedProcess process, Stores stores) {

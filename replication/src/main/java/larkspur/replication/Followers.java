@@ -1,6 +1,7 @@
 package larkspur.replication;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import larkspur.replication.v1.Raft;
 
@@ -43,6 +44,15 @@ final class Followers {
     boolean isSilent(int node) {
         Follower follower = followers.get(node);
         return pulse.now() - (follower == null ? startedAt : follower.heardAt) > SILENT_PULSES;
+    }
+
+    /** Whether the leader and the voters that still speak to it make a majority. */
+    boolean haveQuorum() {
+        List<Integer> voters = group.members().getVotersList();
+        long speaking = voters.stream()
+                .filter(node -> node == group.self() || !isSilent(node))
+                .count();
+        return 2 * speaking > voters.size();
     }
 
     /** Also true in a term's first moments, when none has spoken yet. */

@@ -140,7 +140,10 @@ final class Reign {
     }
 
     void onPulse() {
-        if (stage instanceof Abdicated(int heir, long deadline)) {
+        if (group.members().getLearnersCount() > 0 && !followers.haveQuorum()) {
+            // MicroRaft's own check counts a learner's replies, so it would lead on, unable to commit.
+            consensus.stepDown();
+        } else if (stage instanceof Abdicated(int heir, long deadline)) {
             if (pulse.now() > deadline) {
                 // A term is served at most once, so this node needs a new one.
                 consensus.stepDown();
