@@ -188,9 +188,10 @@ final class Fleet {
         cluster.kill(node);
     }
 
-    /** Puts a new machine, with an empty disk, under a retired node's URL. */
+    /** Puts a new machine, with an empty disk and a sound build, under a retired node's URL. */
     void rebuild(int node) {
         host(node).retired = false;
+        host(node).poisoned = false;
         cluster.disk(node).wipe();
         startIfDead(node);
     }
