@@ -24,7 +24,7 @@ class WireFormatTest {
         Raft.Builder raft =
                 Raft.newBuilder().setTicket(9).setTerm(5).setCanLead(true).setAppend(append);
         assertThat(envelope().setRaft(raft).build().toByteString())
-                .isEqualTo(ByteString.fromHex("0801" + "1203732d30" + "1a26" + "090900000000000000" + "1005" + "1801"
+                .isEqualTo(ByteString.fromHex("0802" + "1203732d30" + "1a26" + "090900000000000000" + "1005" + "1801"
                         + "2217" + "0a0408011002" + "120408031004" + "1a050805120101" + "2004" + "2801"));
     }
 
@@ -33,7 +33,7 @@ class WireFormatTest {
         Answer.Builder answer =
                 Answer.newBuilder().setLife(1).setTicket(9).setTerm(5).setLast(Positions.write(3, 4));
         assertThat(envelope().setAnswer(answer).build().toByteString())
-                .isEqualTo(ByteString.fromHex("0801" + "1203732d30" + "2a1a" + "090100000000000000"
+                .isEqualTo(ByteString.fromHex("0802" + "1203732d30" + "2a1a" + "090100000000000000"
                         + "110900000000000000" + "1805" + "220408031004"));
     }
 }
