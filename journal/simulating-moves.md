@@ -8,7 +8,7 @@ mishap at a time. So [the simulation](simulation.md) was given nodes that come a
 ## Choices
 
 - **An operator who believes what a node says.** It asks a node at random, repeats a command until it shows, switches a node
-  off as soon as it reads `drained`, and does what a refusal advises. Three of the five bugs below needed that.
+  off as soon as it reads `drained`, and does what a refusal advises. Three of the six bugs below needed that.
 - **Judge what nodes hold.** The end is checked against each node's replicas and folders, and the zones that it was really
   started with, since a map can be tidy and wrong.
 - **Repair must not need the operator.** In half of the runs a destroyed node is declared gone only if something waits for it.
@@ -30,6 +30,7 @@ A seed means something else after most changes, so the rows don't add up.
 | 4,000 with only moves, lost disks, old maps, torn writes and a rough network | 5 | The wrong fix for it in three; the second surprise; the harness |
 | The same 4,000, after those | 0 | |
 | 14,000 with all faults (7,000 each from 700,000 and 800,000): 260,000 confirmed orders, 130,000 changes of members, 23,000 joins | 2 | P10's allowance; the harness divided by zero |
+| Over 7,000 with the archive | 3 | Bug 6; in two, the harness rebuilt a node with a poisoned build |
 
 No seed lost an order or repeated a call's effect.
 
@@ -42,6 +43,7 @@ No seed lost an order or repeated a call's effect.
 | 3 | A bit flipped in the map's format byte, outside its checksum, and the node refused to start | The checksum covers it |
 | 4 | A group had shrunk to two voters and lost one. Older maps showed three, so the operator was never told that only an empty disk would help | Voters that the target leaves out count as removed already |
 | 5 | The word that a node is gone goes ahead of the command, to open the directory's gates. The command was then refused, the node came back, and those replicas ignored it until they restarted | Until the map says so, hearing from the node withdraws the word |
+| 6 | MicroRaft counts a learner's replies when a leader checks that it has a majority. A leader in mid-move lost its other voter and led on for good, so the group looked healthy. Had it only stopped hearing two live voters, its heartbeats would have kept them from electing another | With a learner, the leader counts the voters itself |
 
 Each has a scripted test in `MishapsTest`.
 

@@ -67,8 +67,8 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
                 .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
                 .setMaxLogFileSize(MIB)
                 .setKeepLogFileNum(2);
-        // A drained backlog leaves long runs of tombstones, which would otherwise wait for new writes to push them
-        // down.
+        // A drained backlog leaves long runs of tombstones. This pushes them down once a merge has met them:
+        // RocksDB ignores the mark on a checkpoint's own file.
         options.setTablePropertiesCollectorFactory(
                 List.of(TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(20_000, 18_000, 0)));
     }
