@@ -1,6 +1,5 @@
 package larkspur.saga;
 
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +25,7 @@ final class Post {
     private final Receiver receiver;
     private final Map<StoreId, Leadership> hearsay = new HashMap<>();
     private final Set<StoreId> unanswered = new HashSet<>();
-    private final BitSet silent = new BitSet();
+    private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
 
     Post(Surroundings world, Stores stores, Placement placement, Receiver receiver) {
         this.world = world;
@@ -56,7 +55,7 @@ final class Post {
         for (int node : placement.nodesOf(placement.groupOf(store))) {
             if (node != world.node()) {
                 unanswered.add(placement.groupOf(store));
-                silent.set(node);
+                silentSinceNanos.putIfAbsent(node, world.loop().nanoTime());
                 send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
             }
         }
@@ -67,9 +66,10 @@ final class Post {
         return unanswered.contains(placement.groupOf(store));
     }
 
-    /** Whether the node has yet to answer the last question of who leads. */
-    boolean isSilent(int node) {
-        return silent.get(node);
+    /** For how long the node has answered no question of who leads. With many shards, there is nearly always one on its way. */
+    long silenceNanos(int node) {
+        long now = world.loop().nanoTime();
+        return now - silentSinceNanos.getOrDefault(node, now);
     }
 
     /** Never delivers within this call. */
@@ -103,7 +103,7 @@ final class Post {
             }
         } else if (message.hasLeader() || message.hasNoLeaderKnown()) {
             unanswered.remove(placement.groupOf(store));
-            silent.clear(from);
+            silentSinceNanos.remove(from);
             if (message.hasLeader()) {
                 hear(placement.groupOf(store), message.getLeader());
             }

@@ -211,11 +211,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             if (!post.isUnanswered(store)) {
                 inTouchNanos = loop.nanoTime();
             }
-            if (!post.isSilent(post.leadership(store).node())) {
-                leaderInTouchNanos = loop.nanoTime();
-            }
-            if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos()
-                    || loop.nanoTime() - leaderInTouchNanos > LINK_CUT.toNanos()) {
+            long silenceNanos = Math.min(
+                    loop.nanoTime() - leaderInTouchNanos,
+                    post.silenceNanos(post.leadership(store).node()));
+            if (loop.nanoTime() - inTouchNanos > CUT_OFF.toNanos() || silenceNanos > LINK_CUT.toNanos()) {
                 cutOffUntilNanos = loop.nanoTime() + CUT_OFF.toNanos();
                 post.doubt(store);
                 all().forEach(request -> request.fail(Failure.UNAVAILABLE));

@@ -351,6 +351,18 @@ class SagaTest {
     }
 
     @Test
+    void doubtsAboutOtherShardsDoNotMakeALeaderLookSilent() {
+        start(1);
+        List<Object> answers = new ArrayList<>();
+        for (int leaderless = 32; leaderless > 0; leaderless--) {
+            client.get(source).ask(leaderless, StringValue.of("emitted"), Duration.ofSeconds(5), _ -> {}, _ -> {});
+        }
+        client.get(source).ask(0, StringValue.of("nothing"), Duration.ofSeconds(5), answers::add, answers::add);
+        simulation.runFor(Duration.ofSeconds(6));
+        assertThat(answers).containsExactly(UInt64Value.of(0));
+    }
+
+    @Test
     void overloadTurnsAwayOnlyNewWork() {
         start(1);
         overloaded = true;
