@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import gc
+import multiprocessing
 import resource
 import shutil
 import subprocess
@@ -72,7 +73,7 @@ def main() -> bool:
         subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # builds once, for all lanes
     print(f"Seed {options.seed}; evidence in {options.dir}", file=sys.stderr)
     lanes = [[scenario for scenario in lane if scenario.name in options.only] for lane in LANES]
-    with ProcessPoolExecutor(len(lanes)) as pool:
+    with ProcessPoolExecutor(len(lanes), multiprocessing.get_context("fork")) as pool:
         runs = [
             pool.submit(run_lane, lane, options.port + port, options)
             for port, lane in zip(LANE_PORTS, lanes, strict=True)
