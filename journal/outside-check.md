@@ -26,3 +26,35 @@ the stall was rare, so they don't prove that its cause is gone.
 healthy peers halted, and did so at every start until that folder was emptied. No order was lost. A folder is now tied to its
 cluster's secret (723d06e). In the same try at 73075ce the node exited and named the cause, its peers went on accepting, and after
 it came back on an empty folder `verify` passed.
+
+## After the directory
+
+The check gained `elastic`, `zones` and `split`, customers' tokens and rows D7 to D13. Their limits were set before their first run.
+These runs each took a few scenarios, on a machine that was busy throughout.
+
+| Seed and commit | Cores | Scenarios | Broken in the pipeline | Broken by the check itself |
+|---|---|---|---|---|
+| 1 at 1aacc2d | 4 | crashes, providers, outage | P8 | D1: no rows on disk to damage |
+| 1 at 84be116 | 4 | elastic, zones, split | D8 (drain undone, which ended `elastic` early), D12; P23 and D10 (starved node) | |
+| 1 at 84be116 | 5 | partitions, poison, five-nodes | None | |
+| 2 at b6956b6 | 4 | elastic, zones, split | D8 (uneven, which ended `elastic` early), D12, D13 (0.27 and 0.28 s) | P19, twice |
+| 2 at b6956b6 | 5 | crashes, providers, outage | P8 | |
+| 1 at 8088d9f | 7 | elastic | | It didn't start on Python 3.15 |
+| 1 at 8088d9f | 7 | elastic | D8 (drain undone, uneven), D12 | |
+| 2 at 3b6e0ab | 7 | elastic, partitions, poison | D8 (uneven), D12 | |
+
+- **A drain undone (D8).** A draining node that had joined was started again on an empty folder, and became active unasked.
+- **Uneven at rest (D8).** After a drain from six nodes, five held 14 to 16 replicas, or led 4 to 6 groups.
+- **A cold node sheds (D12).** For 1.2 to 3.5 s after its start a node answered nearly every order `overloaded`, and was handed
+  leaders before that ended. Each rolling restart failed 93 to 198 orders twice. The check's shoppers try again after 50 ms, through
+  any node, and heed neither `Retry-After` nor `/readyz`.
+- **A slow leader (P23, D10).** Running for 40 ms in every 200, it kept its shards and refused all their orders.
+- **The limit (P8).** With 24 shards and 250 orders for each, refusals began at 82% and 86% of the limit. With three it had held.
+
+Two things in the check were changed after they failed. It now waits for checkpoints before it damages rows, since those come after
+40 to 60 s. And P19 had flagged two reservations that the warehouse executed late, after a cancellation had voided the hold. Both were sent
+under a live hold and then released, and the promise binds only bookings to the moment of execution. So a reservation is now judged by
+when the warehouse received it.
+
+With 24 shards a quiet one can go 1.5 s without being sent an order, which the old measure of a stall counts. It is kept, with its 3 s.
+The 2 s of D10 applies to a new one, the wait, which starts when an order is sent.
