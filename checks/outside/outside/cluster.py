@@ -23,6 +23,7 @@ LAUNCHER = Path(__file__).resolve().parents[3] / "larkspur"
 class Cluster:
     def __init__(self, folder: Path, port: int, size: int) -> None:
         self.folder = folder
+        self.archive = folder.with_name("archive")
         self.size = size
         self.info: dict[str, Any] = {}
         self.nodes = [Server(f"http://127.0.0.1:{port + node}") for node in range(size)]
@@ -87,7 +88,8 @@ class Cluster:
         self.zones[node] = zone
         data_dir, log = self.folder / "data" / f"node-{node}", self.folder / "logs" / f"node-{node}.log"
         command = [self.info["nodes"][0]["command"][0], "node", f"--config={self.folder / 'secrets.properties'}"]
-        command += [f"--url={self.nodes[node].url}", f"--data-dir={data_dir}", *([f"--zone={zone}"] if zone else [])]
+        command += [f"--url={self.nodes[node].url}", f"--data-dir={data_dir}", "--warm-up=0s"]  # as under `up`
+        command += [f"--zone={zone}"] if zone else []
         self.info["nodes"].append({"data_dir": data_dir, "log": log, "command": command})
         self.start(node)
         return node

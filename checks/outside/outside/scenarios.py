@@ -74,6 +74,23 @@ async def _zones(trial: Trial) -> None:
     await _shuffled(trial, moves.lose_a_zone, moves.lose_the_directory, moves.destroy, moves.destroy_and_crash)
 
 
+async def _archive(trial: Trial) -> None:
+    """Shoppers look, page and send again while their orders leave the nodes, and the audit reads the archive."""
+    nodes, archive = trial.nodes, trial.cluster.archive
+
+    async def unmount() -> None:
+        async with trial.period("archive away"):
+            away = archive.rename(archive.with_name("archive-away"))
+            archive.mkdir()
+            await asyncio.sleep(6)
+            away.rename(archive)  # fails unless the empty mount point was left empty
+
+    await _be_unreliable(trial)
+    await _shuffled(trial, nodes.kill, nodes.kill_all, nodes.freeze, nodes.wipe, nodes.roll_back, unmount)
+    if not any(archive.glob("*/orders/*/*/*.zst")):
+        raise RuntimeError("no order was archived")
+
+
 async def _split(trial: Trial) -> None:
     nodes = trial.nodes
     await _be_unreliable(trial)
@@ -154,6 +171,7 @@ LANES = (
     ),
     (
         Scenario("partitions", _partitions, prepare=Cluster.route_through_proxy),
+        Scenario("archive", _archive, archive_after_s=4, budget_s=8),
         Scenario("poison", _poison, budget_s=12, key_window_s=30, poison_customer="c3", linger_s=8),
         Scenario(
             "five-nodes", _everything, nodes=5, prepare=Cluster.route_through_proxy, budget_s=8, backlog_limit=5000

@@ -30,6 +30,7 @@ class Scenario:
     nodes: int = 3
     prepare: Callable[[Cluster], Awaitable[None]] | None = None
     repair_after_s: int = 60
+    archive_after_s: int | None = None
     meddling: bool = True
     backlog_limit: int = 5_000_000
     budget_s: int = 900
@@ -38,9 +39,11 @@ class Scenario:
     skew: float = 1.0  # Zipf's exponent over 20,000 customers; at 1 the first places a tenth of the orders
     linger_s: float = 15  # how long after ordering a shopper may look or send again
 
-    def options(self) -> list[str]:
+    def options(self, archive: Path) -> list[str]:
         options = [f"--backlog-limit={self.backlog_limit}", f"--retry-budget={self.budget_s}s"]
         options += [f"--key-window={self.key_window_s}s", f"--repair-after={self.repair_after_s}s"]
+        if self.archive_after_s:
+            options += [f"--archive={archive}", f"--archive-after={self.archive_after_s}s"]
         return options + ([f"--drill-poison-customer={self.poison_customer}"] if self.poison_customer else [])
 
 
@@ -139,7 +142,8 @@ class Trial:
 async def conduct(scenario: Scenario, folder: Path, port: int, seed: int) -> None:
     cluster = Cluster(folder / "cluster", port, scenario.nodes)
     with contextlib.closing(Recorder(folder)) as recorder:
-        await cluster.up(*scenario.options())
+        cluster.archive.mkdir()
+        await cluster.up(*scenario.options(cluster.archive))
         try:
             if scenario.prepare:
                 await scenario.prepare(cluster)
