@@ -354,10 +354,11 @@ class SagaTest {
     void doubtsAboutOtherShardsDoNotMakeALeaderLookSilent() {
         start(1);
         List<Object> answers = new ArrayList<>();
-        for (int leaderless = 32; leaderless > 0; leaderless--) {
-            client.get(source).ask(leaderless, StringValue.of("emitted"), Duration.ofSeconds(5), _ -> {}, _ -> {});
-        }
         client.get(source).ask(0, StringValue.of("nothing"), Duration.ofSeconds(5), answers::add, answers::add);
+        // These shards have no leader, so each sweep doubts them, and some before it comes to shard 0.
+        for (int shard = 1; shard <= 4; shard++) {
+            client.get(source).ask(shard * 16, StringValue.of("emitted"), Duration.ofSeconds(5), _ -> {}, _ -> {});
+        }
         simulation.runFor(Duration.ofSeconds(6));
         assertThat(answers).containsExactly(UInt64Value.of(0));
     }
