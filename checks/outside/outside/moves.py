@@ -54,12 +54,20 @@ class Moves:
         node = self._dice.choice(self._cluster.members)
         await self._order("drain", node)
         await mishap(self._dice.choice(await self._in_mid_move()))
-        state = (await self.await_rest())["nodes"][node]["state"]
-        self._recorder.add(Probe("D8", state != "active", f"node {node} was draining, and is active again unasked"))
-        if state == "active":
+        if not await self._expect_drained(node):
             await self._order("drain", node)
             await self.await_rest()
         await self._switch_off([node])
+
+    async def drain_outlasts(self, mishap: Mishap) -> None:
+        """A node that joined asks to join again at each start, which must not end its drain."""
+        node = self._cluster.members[-1]
+        await self._order("drain", node)
+        await self._in_mid_move()
+        await mishap(node)
+        await self._expect_drained(node)
+        await self._order("resume", node)
+        await self.await_rest()
 
     async def change_of_mind(self) -> None:
         node = self._dice.choice(self._cluster.members)
@@ -149,6 +157,11 @@ class Moves:
         yield
         await self.await_rest()
         self._recorder.add(Fault(name, start, time.time(), True, victims=victims, planned="move"))
+
+    async def _expect_drained(self, node: int) -> bool:
+        held = (await self.await_rest())["nodes"][node]["state"] != "active"
+        self._recorder.add(Probe("D8", held, f"node {node} was draining, and is active again unasked"))
+        return held
 
     async def _join(self, zone: str | None = None) -> int:
         """One at a time, so that a node's number in the cluster is its number here."""

@@ -60,6 +60,7 @@ async def _elastic(trial: Trial) -> None:
     await nodes.rolling_restart()
     await moves.grow(3)
     await moves.change_of_mind()
+    await moves.drain_outlasts(nodes.wipe)
     mishaps = trial.dice.sample((nodes.kill, nodes.kill_all, nodes.freeze, nodes.wipe), 4)
     for move, mishap in zip((moves.drain_with, moves.join_with) * 2, mishaps, strict=True):
         await move(mishap)
