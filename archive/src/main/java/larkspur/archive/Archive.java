@@ -63,11 +63,16 @@ public final class Archive {
     }
 
     /**
-     * Passes intake's reply on, with whatever it needs from the archive.
+     * Returns what passes intake's reply on, with whatever it needs from the archive.
      *
-     * @param wait how long a read may wait for a change
+     * @param wait how long a read may wait for a change, from now
      */
-    public void complete(int shard, Request request, Duration wait, Reply reply, Consumer<Reply> then) {
+    public Consumer<Reply> completing(int shard, Request request, Duration wait, Consumer<Reply> then) {
+        long waitUntilNanos = loop.nanoTime() + wait.toNanos();
+        return reply -> complete(shard, request, waitUntilNanos, reply, then);
+    }
+
+    private void complete(int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
         if (!reply.hasLookup()) {
             then.accept(reply);
         } else if (reader == null) {
@@ -80,7 +85,8 @@ public final class Archive {
                 if (whole.hasOrder()
                         && whole.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
                     // Or a client that waits for a change would ask again at once, for ever.
-                    loop.schedule(wait, () -> then.accept(whole));
+                    loop.schedule(
+                            Duration.ofNanos(Math.max(0, waitUntilNanos - loop.nanoTime())), () -> then.accept(whole));
                 } else {
                     then.accept(whole);
                 }

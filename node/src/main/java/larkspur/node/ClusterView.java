@@ -50,7 +50,7 @@ record ClusterView(
                 shard,
                 request,
                 wait,
-                reply -> archive.complete(shard, request, wait, reply, whole -> callback.accept(new Answered(whole))),
+                archive.completing(shard, request, wait, whole -> callback.accept(new Answered(whole))),
                 failure -> callback.accept(
                         switch (failure) {
                             case OVERLOADED -> Undecided.OVERLOADED;
