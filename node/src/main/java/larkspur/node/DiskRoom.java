@@ -27,10 +27,15 @@ final class DiskRoom {
     private static final int FEWEST_SEGMENTS = 8;
     private static final int MIB = 1 << 20;
 
+    private static final int SAMPLES_UNTIL_STILL = 10;
+
     private final File folder;
     private final long limitBytes;
     private final long totalBytes;
     private volatile long underLimitBytes = Long.MAX_VALUE;
+
+    private long lastLogBytes;
+    private long samplesSinceLogGrew;
 
     DiskRoom(Path folder, OptionalLong stated) {
         this.limitBytes = stated.orElse(Long.MAX_VALUE);
@@ -40,7 +45,7 @@ final class DiskRoom {
             ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
                     Thread.ofPlatform().name("disk-room").daemon().factory());
             var _ = thread.scheduleWithFixedDelay(
-                    () -> underLimitBytes = limit - sizeOf(folder), 0, 500, TimeUnit.MILLISECONDS);
+                    () -> underLimitBytes = limit - usedBytes(folder), 0, 500, TimeUnit.MILLISECONDS);
         });
     }
 
@@ -68,6 +73,18 @@ final class DiskRoom {
 
     private long freeBytes() {
         return Math.min(folder.getUsableSpace(), underLimitBytes);
+    }
+
+    /**
+     * A log that has swollen shrinks only as it is written to. Once it has stopped growing its excess counts as room, or the orders
+     * that would shrink it would be refused.
+     */
+    private long usedBytes(Path folder) {
+        long logBytes = sizeOf(folder.resolve("log"));
+        samplesSinceLogGrew = logBytes > lastLogBytes ? 0 : samplesSinceLogGrew + 1;
+        lastLogBytes = logBytes;
+        long excess = Math.max(0, logBytes - limitBytes / LOGS_IN_A_LIMIT);
+        return sizeOf(folder) - (samplesSinceLogGrew < SAMPLES_UNTIL_STILL ? 0 : excess);
     }
 
     /** A snapshot's hard links count once, and files come and go meanwhile. */
