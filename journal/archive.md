@@ -42,3 +42,14 @@ The first run on real disks archived 9,673 orders and then refused the other 87,
 deleted rows until it merges the whole store, which takes more writes, which the shard was refusing. The simulation could not show
 this, since its rows are in memory. The same run showed that a log of 32 segments of 340 KiB swells to 38 MiB under overload, since
 a recycled segment keeps the size that it grew to. A small limit now gets eight larger ones.
+
+With a merge of the whole store once a fifth of it was deleted, the rows stayed level, and the log became the trouble. On 64 MiB disks at 600
+large orders/s, a node that had been frozen for 4 s caught up in one burst, and its log of 8 MiB swelled to 50. A log shrinks only as it is
+written to, so the shard refused orders from 495 s until I ended the run at 790 s, with 224,652 accepted. Under `--disk-limit`, the excess of
+a log that has stopped growing now counts as room.
+
+## What it costs
+
+One short pair of runs gave 13% more CPU, against a goal of 10%. In a profile of the small disks, most of the archive's share was lists, since each now asks the
+archive: 11% of a node for the lookups and 5% for the scan that found the slice, against 5% for sweeping and writing. The scan became a search in memory, and each
+reader keeps its decompressor. The pair was not repeated after that.
