@@ -15,6 +15,7 @@ final class Outage {
     private final Reign reign;
     private final Outlet outlet;
     private final Gate.Circuit circuit;
+    private final long beganMillis;
     private OutageClock clock;
     private long tickedMillis;
     /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
@@ -31,6 +32,7 @@ final class Outage {
         this.clock = CLOCK.getOrEmpty(reign.rows(), ByteString.EMPTY);
         this.inherited = clock.getDown();
         this.tickedMillis = reign.elapsedMillis();
+        this.beganMillis = tickedMillis;
     }
 
     boolean isDown() {
@@ -44,10 +46,12 @@ final class Outage {
 
     /** Where a new task's budget starts on that clock, so that it isn't charged for what the next tick will add. */
     long startMillis() {
-        return spentMillis()
-                + (clock.getDown()
-                        ? reign.elapsedMillis() - tickedMillis
-                        : circuit.heldFor().toMillis());
+        return spentMillis() + (clock.getDown() ? reign.elapsedMillis() - tickedMillis : heldMillis());
+    }
+
+    /** Only within this term: an earlier leader's tasks may be younger than this node's trouble. */
+    private long heldMillis() {
+        return Math.min(circuit.heldFor().toMillis(), reign.elapsedMillis() - beganMillis);
     }
 
     void answered() {
@@ -63,8 +67,7 @@ final class Outage {
         long downMillis = clock.getDownMillis() + (clock.getDown() ? now - tickedMillis : 0);
         OutageClock.Builder next = clock.toBuilder().setDown(down).setDownMillis(downMillis);
         if (down && !clock.getDown()) {
-            next.setUnnoticedMillis(
-                            clock.getUnnoticedMillis() + circuit.heldFor().toMillis())
+            next.setUnnoticedMillis(clock.getUnnoticedMillis() + heldMillis())
                     .setNoticedAt(Math.max(
                             clock.getNoticedAt(), reign.world().wallClock().millis()));
         }
