@@ -3,6 +3,7 @@ package larkspur.storage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.platform.StorageFailure;
@@ -31,10 +32,14 @@ final class RocksDatabase implements Database {
     private final FileDisk disk;
     private final String folder;
     private final Runnable onDamage;
+    private final Reclaimer reclaimer;
     private final KeyFilters filters = new KeyFilters();
 
-    RocksDatabase(Options options, FileDisk disk, String folder, Runnable onDamage) throws RocksDBException {
+    RocksDatabase(Options options, FileDisk disk, String folder, Runnable onDamage, Executor merges)
+            throws RocksDBException {
         this.db = RocksDB.open(options, disk.makeFolder(folder).toString());
+        this.reclaimer = new Reclaimer(db, merges);
+        reclaimer.consider();
         this.options = options;
         this.disk = disk;
         this.folder = folder;
@@ -93,6 +98,7 @@ final class RocksDatabase implements Database {
         } catch (RocksDBException e) {
             throw failure(e);
         }
+        reclaimer.consider();
         filters.build(table -> hashesOf(table, pace));
     }
 
@@ -146,6 +152,7 @@ final class RocksDatabase implements Database {
 
     @Override
     public void close() {
+        reclaimer.stop();
         db.close();
     }
 

@@ -2,6 +2,8 @@ package larkspur.storage;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -36,6 +38,8 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
     private final FileDisk disk;
     private final Cache cache = new LRUCache(64 * MIB);
     private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
+    private final ExecutorService merges = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("merges").daemon().factory());
     private final Options options;
 
     public RocksEngine(FileDisk disk) {
@@ -76,7 +80,7 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
     @Override
     public Database open(String folder, Runnable onDamage) {
         try {
-            return new RocksDatabase(options, disk, folder, onDamage);
+            return new RocksDatabase(options, disk, folder, onDamage, merges);
         } catch (RocksDBException e) {
             throw RocksDatabase.failure(folder, e, onDamage);
         }
@@ -93,6 +97,7 @@ public final class RocksEngine implements Database.Engine, AutoCloseable {
 
     @Override
     public void close() {
+        merges.close();
         options.close();
         bloom.close();
         cache.close();

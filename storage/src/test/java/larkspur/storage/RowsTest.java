@@ -7,12 +7,14 @@ import static larkspur.storage.Fixtures.scan;
 import static larkspur.storage.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -228,6 +230,27 @@ class RowsTest {
         disk.delete(onlyTable());
         restart();
         assertThat(rows.applied()).isEqualTo(Position.START);
+    }
+
+    @Test
+    void deletedRowsGiveTheirSpaceBackWithoutFurtherWrites() {
+        Random random = new Random(1);
+        for (int row = 0; row < 1000; row++) {
+            byte[] value = new byte[1000];
+            random.nextBytes(value);
+            apply(new Effect(Kind.PUT, key("a" + row), ByteString.copyFrom(value)));
+        }
+        checkpoint();
+        for (int row = 1; row < 1000; row++) {
+            apply(effect(Kind.DELETE, "a" + row, ""));
+        }
+        checkpoint();
+
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> disk.list(ROWS).stream()
+                        .allMatch(name ->
+                                root.resolve(ROWS).resolve(name).toFile().length() < 500_000));
+        assertThat(rows.database().get(key("a0")).size()).isEqualTo(1000);
     }
 
     /** Spoils a block in the middle, which opening the database does not read. */
