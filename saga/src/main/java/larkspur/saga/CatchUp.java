@@ -22,6 +22,9 @@ final class CatchUp {
     private static final double PAY_CHANGE_PER_SECOND = 0.05;
 
     private static final double LEAST_EXTRA_PER_SECOND = 250;
+    /** Reads alone can keep a loop late, and those who wait for a backlog read most. It must not starve for them. */
+    private static final double LEAST_IN_ALL_PER_SECOND = 1000;
+
     private static final double MOST_EXTRA_PER_SECOND = 50_000;
 
     /** Of the rate's logarithm, each second. It rises by half on a punctual loop, and is halved in 7 s when not needed. */
@@ -34,6 +37,9 @@ final class CatchUp {
     private static final double MOST_CREDIT = 512;
 
     private double extraPerSecond = LEAST_EXTRA_PER_SECOND;
+    /** Fades over a second, so it is about the rate at which calls join. */
+    private double joined;
+
     private double pay = 1;
     private double credit = MOST_CREDIT;
     private long polledAt;
@@ -47,6 +53,7 @@ final class CatchUp {
     }
 
     void queued() {
+        joined++;
         credit = afterOutage ? Math.min(MOST_CREDIT, credit + pay) : credit + 1;
     }
 
@@ -98,6 +105,10 @@ final class CatchUp {
 
         double room = RISE * (1 - latenessNanos / TOLERATED_LATENESS_NANOS);
         double slope = Math.clamp(room, STEEPEST_FALL, needed ? RISE : UNNEEDED_FALL);
+        joined *= StrictMath.exp(-seconds);
+        if (needed && extraPerSecond + joined * stores < LEAST_IN_ALL_PER_SECOND) {
+            slope = RISE;
+        }
         extraPerSecond = Math.clamp(
                 extraPerSecond * StrictMath.exp(slope * seconds), LEAST_EXTRA_PER_SECOND, MOST_EXTRA_PER_SECOND);
 

@@ -28,6 +28,15 @@ class CatchUpTest {
     }
 
     @Test
+    void readsThatKeepTheLoopLateDoNotStarveTheBacklog() {
+        Node node = new Node(0, 1_000_000);
+        node.idleLatenessMillis = 20;
+        node.run(10);
+
+        assertThat(node.run(30)).isBetween(900.0, 1100.0);
+    }
+
+    @Test
     void aNodeThatCannotKeepUpLetsItsBacklogGrow() {
         Node node = new Node(2000, 1800);
         node.run(30);
