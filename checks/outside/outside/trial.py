@@ -108,7 +108,7 @@ class Trial:
             if not (cluster := await self.client.ask("/v1/cluster")):
                 continue
             backlog = cluster["backlog"]
-            if backlog["stuck"]:
+            if backlog["stuck"] or backlog["dead_letters"]:  # a cancelled order can have a letter too
                 await self.client.replay_all()
             elif not (backlog["moving"] or backlog["finishing"]) and await self.providers.balanced():
                 break
