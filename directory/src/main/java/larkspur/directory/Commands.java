@@ -34,7 +34,7 @@ final class Commands {
     private static Ruling join(Atlas atlas, Profile profile) {
         Optional<Seat> known = atlas.seatAt(profile.getUrl());
         if (known.isPresent()) {
-            return change(atlas, known.get().getNode(), Seat.State.ACTIVE);
+            return new Granted(known.get());
         }
         if (atlas.founding().founders().size() == 1) {
             return new Refused("A cluster that was created with one node can't grow. Create one with three.");

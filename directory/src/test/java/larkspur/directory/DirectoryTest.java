@@ -44,6 +44,23 @@ class DirectoryTest {
     }
 
     @Test
+    void applyingAgainDoesNotUndoADrain() {
+        Town town = new Town(1, 3);
+        town.join(0, 3);
+        town.awaitSettledOn(0, 1, 2, 3);
+        drain(town, 0, 3);
+
+        assertThat(town.submit(
+                        0,
+                        Command.newBuilder()
+                                .setJoin(town.atlas(0).seats().get(3).getProfile())))
+                .isEqualTo(DONE);
+
+        assertThat(town.atlas(0).stateOf(3)).isEqualTo(Seat.State.DRAINING);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    @Test
     void foundersThatReturnWithOldAndEmptyDisksDoNotStartASecondCluster() {
         Town town = new Town(1, 3);
         SimulatedDisk old = town.cluster.disk(0).backUp();

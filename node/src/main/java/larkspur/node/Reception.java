@@ -50,8 +50,8 @@ record Reception(NodeSettings settings, Directory directory, HttpHandler api) im
                     text(409, "--url must be the new node's own, and " + url + " is node " + settings.id() + "'s."));
         } else if (application.hasNode()) {
             exchange.respond(welcome(application.getNode()));
-        } else if (seat.isPresent() && seat.get().getState() != Seat.State.DRAINING) {
-            // It has lost its disk, and the directory may be waiting for it.
+        } else if (seat.isPresent()) {
+            // It has lost its disk, and the directory may be waiting for it. A drain that was ordered goes on.
             exchange.respond(welcome(seat.get().getNode()));
         } else {
             directory.submit(
@@ -62,14 +62,10 @@ record Reception(NodeSettings settings, Directory directory, HttpHandler api) im
                                     directory
                                             .atlas()
                                             .seatAt(url)
-                                            .or(() -> seat)
                                             .map(given -> welcome(given.getNode()))
                                             .orElseGet(() -> text(503, "The node was declared gone at once."));
                                 case Directory.Refused(String reason) -> text(409, reason);
-                                // One that is being drained may be the very node that the directory waits for.
-                                case Directory.NoAnswer _ ->
-                                    seat.map(given -> welcome(given.getNode()))
-                                            .orElseGet(() -> text(503, "The directory has no leader."));
+                                case Directory.NoAnswer _ -> text(503, "The directory has no leader.");
                             }));
         }
     }
