@@ -1,0 +1,52 @@
+# The sale on one-core machines, and what broke at each size
+
+[docs/performance.md](../docs/performance.md) has the figures that stand. This is how they came about.
+
+## Twelve nodes were never close on latency
+
+The design's budget was 440 µs of a whole machine for an order, at 2,083 orders/s a node. After the work on
+[rows](rows-in-memory.md), [shared groups](shared-groups.md), [ticks](ticks.md) and [requests](request-cost.md), a node at 1,040 a second
+had its process at 42% to 58% of the core and the machine at 61% to 83%. The profile had no entry over 5%. Past about 75% the host took
+another 5% to 12% as steal, and on the slower guests a fifth of accepts passed 50 ms.
+
+The first estimate from that was a capacity of 1,000 to 1,300 a second. It was wrong: overloaded, a node settled 1,760, because a fuller
+tick is cheaper for each order. Capacity and latency are separate problems here. Even at 125 orders/s a node, the p99 of each 5 s was
+32 to 65 ms.
+
+## Would another tick help?
+
+The longest period was switched every 20 s in the same warm JVMs, at 1,040 orders/s a node. At 18 ms, most machines were 5 to 10
+points less busy than in the windows on either side, and at 8 ms about as busy as at 12. The share of slow accepts swung more between
+windows of one setting (0.4% to 27%) than between settings. The windows had also slipped against the load, so that the first four fell
+in its ramp. Nothing was changed.
+
+## By size
+
+| Nodes | What broke | Since |
+|---|---|---|
+| 3 to 12 and back | Nodes that joined were cold, and old nodes were handed leaders before they had shed any groups: 647 orders got no decision, and the worst minute's p99 was 6.4 s. A drain that ran two copies at a time overloaded the three that stayed | [A warm-up](cold-nodes.md), a floor under shedding, one planned copy at a time, and leaders last. A run between those fixes lost 123, in part to a load that started cold |
+| 12 | A node that came back shed its customers for 10 to 25 s | The same |
+| 24 | No fault was played, yet in a few spells a trio shed its customers for seconds: 4,146 of 12.5 million got no decision, and the worst minute's accept p99 was 914 ms. The cause was not traced | Left |
+| 36, 48 | Nothing but latency. At the step from 3,000 to 25,000 the load itself ran 0.3 to 1 s late | Left |
+| 48, with a node destroyed and then a 90 s outage | **`verify` failed P1 and P14**, as below | A least pace for a backlog |
+| 192 | Start-up, placement and the directory gave no trouble. While four lost nodes were rebuilt, 5,400 orders got no decision; their trios' survivors led three shards each and had new peers | That run was before the floor under shedding, and was not repeated |
+
+## The run that failed
+
+Payment was down for 90 s with 2.25 million orders waiting. Two minutes after it returned, 360,000 were left. The last 40,000, all of
+one part of the load, went at about 250 a second, even after the sale had ended. `verify` gave up waiting with 21 orders still
+pending, and reported them as lost events. A few minutes later the cluster counted every order as settled.
+
+250 a second is the least that a node spends on its backlog when its loop is late. The likely cause is that the load and `verify` were
+polling those very orders, which kept the loop late. That is inferred from the rate, and was not traced. Real shoppers would poll too. A
+node now makes 1,000 calls a second in all, however late it runs, before its backlog gives way.
+
+The same workload and faults were then played once on the mended code, and `verify` passed.
+
+| Orders beyond the usual 18,000 in flight, after payment returned | 1 minute | 2 minutes | 4 minutes | The sale has ended |
+|---|---|---|---|---|
+| Before (594d3a1) | 1,048,000 | 339,000 | 113,000 | 43,000 left two minutes on |
+| After (e69774f) | 874,000 | 126,000 | 28,000 | None after 24 s |
+
+The tail is shorter and still there. A node that already makes 1,000 calls a second for new orders has only the least pace left for its
+backlog. It may have had a price too: in the drain 134 orders failed twice, against 11, and the slowest accept took 8.5 s, against 4.4.
