@@ -47,8 +47,12 @@ The machine was busy throughout.
 | 1 at 36778e6 | 11 | All ten | P8, D8 (drain undone) | P13 |
 | 2 at 36778e6 | 11 | All ten | P8, D8 (drain undone) | |
 | 1 at 36778e6, with the check mended | 11 | poison | None | |
+| 1 at 858c341 | 11 | All ten | P8, D8 (drain undone) | |
+| 2 at 858c341 | 11 | All ten | P8, D8 (drain undone), P23 (661 look-ups; cause unknown) | |
+| 1 at ef7ef09 | 11 | elastic | D13 (0.34 s) | |
+| 2 at ef7ef09 | 11 | elastic | D13 (0.37 s) | D8, D1: it drained a node that was still empty after a resume, and waited for a move. It now waits for the resume's moves first, which has not been run |
 
-- **A drain undone (D8).** A draining node that had joined was started again on an empty folder, and became active unasked. This is open.
+- **A drain undone (D8).** A draining node that had joined was started again on an empty folder, and became active unasked. Fixed in d6d447a.
 - **Uneven at rest (D8).** After a drain from six nodes, five held 14 to 16 replicas, or led 4 to 6 groups. The manual had promised "within one". It
   now promises that for each service, with the directory on top, and the check follows it. The placement did not change.
 - **A cold node sheds (D12).** For 1.2 to 3.5 s after its start a node answered nearly every order `overloaded`, and was handed

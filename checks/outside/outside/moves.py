@@ -67,6 +67,7 @@ class Moves:
         await mishap(node)
         await self._expect_drained(node)
         await self._order("resume", node)
+        await self._in_mid_move()  # or a node whose map is a moment old would show the cluster at rest
         await self.await_rest()
 
     async def change_of_mind(self) -> None:
