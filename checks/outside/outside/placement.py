@@ -24,13 +24,8 @@ def flaws(view: dict[str, Any]) -> Iterator[str]:
     for group, nodes in holders.items():
         if len(nodes) != 3 or len({node["zone"] for node in nodes}) < min(3, len(zones)):
             yield f"{group} is ready on {[(node['id'], node['zone']) for node in nodes]}"
-    if len(set(zones.values())) > 1:
-        return
-    confined = any(service not in ("orders", "directory") for service, _ in holders)
-    for service, count in Counter(service for service, _ in holders).items():
-        own = {node["id"]: [each for each in node["replicas"] if each["service"] == service] for node in active}
-        own = {node: replicas for node, replicas in own.items() if replicas or not confined}
-        held = [len(replicas) for replicas in own.values()]
-        led = [sum(replica["leader"] == node for replica in replicas) for node, replicas in own.items()]
-        if sum(led) != count or max(held) - min(held) > 1 or max(led) - min(led) > 1:
-            yield f"{UNEVEN} {held} and lead {led} of {count} groups of {service}"
+    if len(set(zones.values())) == 1:
+        held = [len(node["replicas"]) for node in active]
+        led = [sum(replica["leader"] == node["id"] for replica in node["replicas"]) for node in active]
+        if sum(led) != len(holders) or max(held) - min(held) > 1 or max(led) - min(led) > 1:
+            yield f"{UNEVEN} {held} and lead {led} of {len(holders)} groups"

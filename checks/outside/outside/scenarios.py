@@ -30,7 +30,6 @@ async def _be_unreliable(trial: Trial) -> None:
 async def _crashes(trial: Trial) -> None:
     nodes = trial.nodes
     await trial.providers.put("settings", {"key_lifetime_s": 1})
-    await nodes.await_checkpoints()
     stops = nodes.kill, nodes.kill, nodes.terminate, nodes.kill_all, nodes.freeze, nodes.freeze_past_call_timeout
     await _shuffled(trial, *stops, nodes.wipe, nodes.roll_back, nodes.flip_in_log)
     await nodes.flip_in_rows()

@@ -33,6 +33,4 @@ class PlacementTest(unittest.TestCase):
         view = cluster()
         for node in view["nodes"]:
             node["replicas"][1]["leader"] = 0
-        self.assertEqual(
-            ["the active nodes hold [3, 3, 3] and lead [2, 0, 1] of 3 groups of orders"], list(flaws(view))
-        )
+        self.assertEqual(["the active nodes hold [3, 3, 3] and lead [2, 0, 1] of 3 groups"], list(flaws(view)))
