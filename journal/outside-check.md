@@ -50,11 +50,15 @@ The machine was busy throughout.
 | 1 at 858c341 | 11 | All ten | P8, D8 (drain undone) | |
 | 2 at 858c341 | 11 | All ten | P8, D8 (drain undone), P23 (661 look-ups; cause unknown) | |
 | 1 at ef7ef09 | 11 | elastic | D13 (0.34 s) | |
-| 2 at ef7ef09 | 11 | elastic | D13 (0.37 s) | D8, D1: it drained a node that was still empty after a resume, and waited for a move. It now waits for the resume's moves first, which has not been run |
+| 2 at ef7ef09 | 11 | elastic | D13 (0.37 s) | D8, D1: it drained a node that was still empty after a resume, and waited for a move. It now waits for the resume's moves first |
+| 1 at d6d447a | 11, shared with the two runs above | All ten | P8, D13 (0.28 s) | |
+| 2 at d6d447a | The same | All ten | P8, D13 (0.31 s) | D8, D1: the same race |
+| 1 and 2 at 8bda7e2 | 16, idle | crashes, elastic | D8 (uneven totals) in both. The drain and D13 held | |
 
 - **A drain undone (D8).** A draining node that had joined was started again on an empty folder, and became active unasked. Fixed in d6d447a.
 - **Uneven at rest (D8).** After a drain from six nodes, five held 14 to 16 replicas, or led 4 to 6 groups. The manual had promised "within one". It
-  now promises that for each service, with the directory on top, and the check follows it. The placement did not change.
+  now promises that for each service, with the directory on top, and for a while the check followed it. The placement had not changed, so
+  a review rejected that as an easing, and the first test is back. It fails until the planner evens out totals.
 - **A cold node sheds (D12).** For 1.2 to 3.5 s after its start a node answered nearly every order `overloaded`, and was handed
   leaders before that ended. Each rolling restart failed 93 to 198 orders twice. The check's shoppers try again after 50 ms, through
   any node, and heed neither `Retry-After` nor `/readyz`. Since 20c031d a late node always takes some orders, and D12 has held.
@@ -66,6 +70,10 @@ letters of cancelled, poisoned orders stayed (P13). A replay by hand cleared the
 40 to 60 s. And P19 had flagged two reservations that the warehouse executed late, after a cancellation had voided the hold. Both were sent
 under a live hold and then released, and the promise binds only bookings to the moment of execution. So a reservation is now judged by
 when the warehouse received it.
+
+A review by someone who had not written them accepted those three and the mended race, with two remarks. The wait for checkpoints had
+delayed every other fault of `crashes` too, and now delays only that one. And a letter wrongly left on a final order would now be
+replayed away unnoticed, which is open.
 
 With 24 shards a quiet one can go 1.5 s without being sent an order, which the old measure of a stall counts. It is kept, with its 3 s.
 The 2 s of D10 applies to a new one, the wait, which starts when an order is sent.
