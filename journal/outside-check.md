@@ -53,7 +53,7 @@ The machine was busy throughout.
 | 2 at ef7ef09 | 11 | elastic | D13 (0.37 s) | D8, D1: it drained a node that was still empty after a resume, and waited for a move. It now waits for the resume's moves first |
 | 1 at d6d447a | 11, shared with the two runs above | All ten | P8, D13 (0.28 s) | |
 | 2 at d6d447a | The same | All ten | P8, D13 (0.31 s) | D8, D1: the same race |
-| 1 and 2 at 8bda7e2 | 16, idle | crashes, elastic | D8 (uneven totals) in both. The drain and D13 held | |
+| 1 and 2 at 8bda7e2 | 16, idle | crashes, elastic, zones | D8 (uneven totals) in both. The drain and D13 held | |
 
 - **A drain undone (D8).** A draining node that had joined was started again on an empty folder, and became active unasked. Fixed in d6d447a.
 - **Uneven at rest (D8).** After a drain from six nodes, five held 14 to 16 replicas, or led 4 to 6 groups. The manual had promised "within one". It
