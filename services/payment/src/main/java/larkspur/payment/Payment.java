@@ -79,7 +79,7 @@ public final class Payment implements StepRules {
             case "capture: captured" -> new Succeeded(Event.newBuilder().setPaymentCaptured(NOTHING));
             case "void: voided", "void: nothing" -> new Undone();
             case "capture: no_hold", "void: already_captured" -> new Refused();
-            default -> throw StepRules.unknown(operation, verdict);
+            default -> throw StepRules.unknown(operation);
         };
     }
 

@@ -66,7 +66,7 @@ public final class Shipping implements StepRules {
                         .setShipmentBooked(ShipmentBooked.newBuilder().setTrackingNumber(verdict.getReceipt())));
             case "book: undeliverable" -> new Rejected(Event.newBuilder().setUndeliverable(NOTHING));
             case "unbook: unbooked", "unbook: nothing" -> new Undone();
-            default -> throw StepRules.unknown(operation, verdict);
+            default -> throw StepRules.unknown(operation);
         };
     }
 

@@ -43,8 +43,9 @@ public interface StepRules {
         return false;
     }
 
-    static IllegalArgumentException unknown(String operation, Verdict verdict) {
-        return new IllegalArgumentException(operation + " was answered " + verdict.getResult());
+    /** Leaves the result out, because the message reaches logs and dead letters, and a provider may quote the payment token. */
+    static IllegalArgumentException unknown(String operation) {
+        return new IllegalArgumentException(operation + " was answered with a result that it doesn't have");
     }
 
     /** The provider's names. {@code followUps} includes {@code undo}. */

@@ -63,7 +63,7 @@ public final class Stock implements StepRules {
                         .setStockReserved(StockReserved.newBuilder().setBasket(request.getBasket())));
             case "reserve: out_of_stock" -> new Rejected(Event.newBuilder().setOutOfStock(NOTHING));
             case "release: released", "release: nothing" -> new Undone();
-            default -> throw StepRules.unknown(operation, verdict);
+            default -> throw StepRules.unknown(operation);
         };
     }
 
