@@ -41,6 +41,8 @@ async def settle(client: Client, providers: Providers, recorder: Recorder, limit
         if not cluster or not replays or any(job["state"] == "running" for job in replays["jobs"]):
             continue
         backlog = cluster["backlog"]
+        if backlog["unanswered_shards"]:
+            continue
         if backlog["stuck"] or backlog["dead_letters"]:  # a cancelled order can have a letter too
             await survey_letters(client)
             await client.replay_all()

@@ -47,8 +47,9 @@ final class Census {
 
     void take(Loop loop, Shards shards) {
         if (nodes.getFirst().id() == 0) {
+            Request request = Request.newBuilder().setReadBacklog(true).build();
             shards.askAll(
-                    Request.newBuilder().setReadBacklog(true),
+                    _ -> request,
                     (_, reply) -> {
                         add(reply.getBacklog());
                         feed.add(reply.getFeedBacklog());
@@ -154,10 +155,21 @@ final class Census {
         json.writeNumberProperty("in_flight", gate.getInFlight());
     }
 
+    /** A sum that leaves shards out is not the cluster's, and a reader would take its 0 for an empty backlog. */
     private void writeBacklog(JsonGenerator json, Shards.Heard heard) {
-        for (var field : Backlog.getDescriptor().getFields()) {
-            json.writeNumberProperty(field.getName(), backlog.getOrDefault(field.getName(), 0L));
+        if (heard.complete()) {
+            writeSums(json, backlog);
+            json.writeNullProperty("at_least");
+        } else {
+            Backlog.getDescriptor().getFields().forEach(field -> json.writeNullProperty(field.getName()));
+            Json.object(json, "at_least", backlog, Census::writeSums);
         }
         Json.numbers(json, "unanswered_shards", heard.unanswered());
+    }
+
+    private static void writeSums(JsonGenerator json, Map<String, Long> sums) {
+        for (var field : Backlog.getDescriptor().getFields()) {
+            json.writeNumberProperty(field.getName(), sums.getOrDefault(field.getName(), 0L));
+        }
     }
 }

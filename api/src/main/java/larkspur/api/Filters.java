@@ -1,8 +1,10 @@
 package larkspur.api;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import larkspur.api.JsonInput.Shape;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.DeadLetterFilter;
@@ -13,12 +15,16 @@ final class Filters {
     static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
 
     private static final Shape SHAPE = Shape.requiring().allowing("service", "reason");
+    private static final Shape JOB_SHAPE = SHAPE.allowing(Preview.FIELD);
     private static final List<String> REASONS = Arrays.stream(Reason.values())
             .filter(reason -> reason != Reason.NO_REASON && reason != Reason.UNRECOGNIZED)
             .map(Json::name)
             .toList();
 
     private Filters() {}
+
+    /** The body that starts a job: a filter, and perhaps the token of its dry run. */
+    record JobBody(DeadLetterFilter filter, Optional<String> preview) {}
 
     static DeadLetterFilter read(Query query) {
         DeadLetterFilter.Builder filter = DeadLetterFilter.newBuilder();
@@ -31,10 +37,17 @@ final class Filters {
     }
 
     /** Here a blank value is refused: a script's unset variable must not widen a job to everything. */
-    static DeadLetterFilter read(JsonInput in) {
+    static JobBody read(JsonInput in) {
         DeadLetterFilter.Builder filter = DeadLetterFilter.newBuilder();
-        in.document(SHAPE, field -> set(filter, field, in.text()));
-        return filter.build();
+        List<String> previews = new ArrayList<>();
+        in.document(JOB_SHAPE, field -> {
+            if (field.equals(Preview.FIELD)) {
+                previews.add(in.opaque());
+            } else {
+                set(filter, field, in.text());
+            }
+        });
+        return new JobBody(filter.build(), previews.stream().findFirst());
     }
 
     static void write(JsonGenerator json, DeadLetterFilter filter) {

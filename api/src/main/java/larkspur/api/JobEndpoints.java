@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import larkspur.intake.v1.DeadLetterFilter;
@@ -32,9 +33,14 @@ final class JobEndpoints {
     }
 
     Runnable start(Call call) {
-        DeadLetterFilter filter = Filters.read(call.json());
+        Filters.JobBody body = Filters.read(call.json());
+        DeadLetterFilter filter = body.filter();
         String key = IdempotencyKey.read(call.headers());
+        Optional<Preview> preview = body.preview().map(text -> Preview.parse(text, verb, filter, shards.count()));
         if (call.query().flag("dry_run")) {
+            if (preview.isPresent()) {
+                throw Problem.invalid(Preview.FIELD, "is what a dry run gives, so a dry run takes none");
+            }
             return () -> preview(call, filter);
         }
         UUID bits = key == null
@@ -46,8 +52,10 @@ final class JobEndpoints {
                         + HEX.toHexDigits((int) bits.getLeastSignificantBits()))
                 .setVerb(verb)
                 .setFilter(filter)
+                .setPreviewChecksum(
+                        preview.map(seen -> seen.token().getChecksum()).orElse(0))
                 .build();
-        return key == null ? () -> startEverywhere(call, spec) : () -> startUnlessBarred(call, spec);
+        return key == null ? () -> startEverywhere(call, spec, preview) : () -> startUnlessBarred(call, spec, preview);
     }
 
     Runnable list(Call call) {
@@ -84,24 +92,30 @@ final class JobEndpoints {
             json.writeStringProperty("verb", Json.name(verb));
             Json.object(json, "filter", filter, Filters::write);
             json.writeNumberProperty("matched", counts.total());
+            json.writeStringProperty(
+                    Preview.FIELD, Preview.of(verb, filter, counts.byShard()).text());
         });
     }
 
     /** Looks first, or the shards that missed a job would start it with another filter, or after it was stopped. */
-    private void startUnlessBarred(Call call, StartJob spec) {
+    private void startUnlessBarred(Call call, StartJob spec, Optional<Preview> preview) {
         WholeJob.gather(shards, Request.newBuilder().setReadJobs(spec.getId()), (found, heard) -> {
             if (found.stream().anyMatch(job -> job.differsFrom(spec) || job.hasPart(Job.State.STOPPED))) {
                 answerStart(call, spec, found, heard);
             } else {
-                startEverywhere(call, spec);
+                startEverywhere(call, spec, preview);
             }
         });
     }
 
-    private void startEverywhere(Call call, StartJob spec) {
+    private void startEverywhere(Call call, StartJob spec, Optional<Preview> preview) {
         WholeJob.gather(
                 shards,
-                Request.newBuilder().setStartJob(spec),
+                shard -> {
+                    Request.Builder start = Request.newBuilder().setStartJob(spec);
+                    preview.ifPresent(seen -> start.setPreviewed(seen.part(shard)));
+                    return start.build();
+                },
                 (found, heard) -> answerStart(call, spec, found, heard));
     }
 

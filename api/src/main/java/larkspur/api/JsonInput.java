@@ -159,6 +159,12 @@ final class JsonInput {
         return text;
     }
 
+    /** A value that the API gave out, of any length. Its reader checks it. */
+    String opaque() {
+        expect(JsonToken.VALUE_STRING, "a string");
+        return parser.getString();
+    }
+
     /** Empty if it is blank, as a form sends a field that was left out. */
     String textOrEmpty() {
         expect(JsonToken.VALUE_STRING, "a string");

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -51,15 +52,18 @@ final class Shards {
      * thousands of them may not fit in memory.
      */
     void askAll(Request.Builder request, BiConsumer<Integer, Reply> each, Consumer<Heard> done) {
-        askAll(request, each, _ -> {}, done);
+        Request built = request.build();
+        askAll(_ -> built, each, _ -> {}, done);
     }
 
-    /** Also calls back, first, when the last shard is asked. */
+    /** Gives each shard a request of its own. Also calls back, first, when the last shard is asked. */
     void askAll(
-            Request.Builder request, BiConsumer<Integer, Reply> each, Consumer<Heard> allAsked, Consumer<Heard> done) {
+            IntFunction<Request> request,
+            BiConsumer<Integer, Reply> each,
+            Consumer<Heard> allAsked,
+            Consumer<Heard> done) {
         Heard heard = new Heard(count());
-        Request built = request.build();
-        Round.Question question = (shard, ended) -> cluster.ask(shard, built, Duration.ZERO, outcome -> {
+        Round.Question question = (shard, ended) -> cluster.ask(shard, request.apply(shard), Duration.ZERO, outcome -> {
             if (outcome instanceof Cluster.Answered(Reply reply)) {
                 heard.answered.set(shard);
                 each.accept(shard, reply);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
@@ -30,6 +31,12 @@ final class WholeJob {
 
     /** Asks every shard, and calls back with each job that any told of, newest first. */
     static void gather(Shards shards, Request.Builder request, BiConsumer<List<WholeJob>, Shards.Heard> then) {
+        Request built = request.build();
+        gather(shards, _ -> built, then);
+    }
+
+    /** The same, with a request for each shard. */
+    static void gather(Shards shards, IntFunction<Request> request, BiConsumer<List<WholeJob>, Shards.Heard> then) {
         Map<String, WholeJob> byId = new LinkedHashMap<>();
         shards.askAll(
                 request,
@@ -39,6 +46,7 @@ final class WholeJob {
                                 .add(shard, part);
                     }
                 },
+                _ -> {},
                 heard -> then.accept(
                         byId.values().stream()
                                 .sorted(Comparator.comparingLong((WholeJob job) -> job.startedAt)

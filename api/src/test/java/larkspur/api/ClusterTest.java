@@ -61,7 +61,9 @@ class ClusterTest {
         assertThat(status.at("/nodes/1/replicas/0/leader").isNull()).isTrue();
         assertThat(status.at("/nodes/0/gates/0/calls_per_second").asDouble()).isEqualTo(1.5);
         assertThat(status.get("backlog")).isEqualTo(json("""
-                {"moving": 3, "stuck": 0, "finishing": 0, "limit": 200, "accepted": 0, "settled": 0, "dead_letters": 0,
+                {"moving": null, "stuck": null, "finishing": null, "limit": null, "accepted": null, "settled": null,
+                 "dead_letters": null,
+                 "at_least": {"moving": 3, "stuck": 0, "finishing": 0, "limit": 200, "accepted": 0, "settled": 0, "dead_letters": 0},
                  "unanswered_shards": [2]}"""));
     }
 

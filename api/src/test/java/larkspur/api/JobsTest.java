@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Actions;
+import larkspur.intake.v1.Causes;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.Jobs;
 import larkspur.intake.v1.OrderName;
@@ -104,6 +106,38 @@ class JobsTest {
     }
 
     @Test
+    void eachShardIsToldWhatThePreviewSawThere() {
+        String preview = preview();
+        rig.cluster.asked.clear();
+
+        assertThat(rig.post("/v1/cancellations", OPERATOR, withPreview("payment", preview))
+                        .status())
+                .isEqualTo(202);
+        assertThat(rig.cluster.asked)
+                .map(asked -> asked.request().getPreviewed())
+                .map(part -> part.getMatched() + " up to " + part.getLastNumber())
+                .containsExactly("0 up to 0", "1 up to 101", "2 up to 102");
+        assertThat(rig.cluster.asked).allMatch(asked -> asked.request().hasPreviewed());
+    }
+
+    @Test
+    void aPreviewStartsNoOtherJobThanItsOwn() {
+        String preview = preview();
+        rig.cluster.asked.clear();
+
+        for (String damaged : List.of("", "?", preview.substring(0, preview.length() - 4))) {
+            assertInvalid(
+                    rig.post("/v1/cancellations", OPERATOR, withPreview("payment", damaged)), "preview", "dry run");
+        }
+        assertInvalid(rig.post("/v1/cancellations", OPERATOR, withPreview("stock", preview)), "preview", "filter");
+        assertInvalid(rig.post("/v1/replays", OPERATOR, withPreview("payment", preview)), "preview", "action");
+        assertThat(rig.cluster.asked).isEmpty();
+
+        rig.post("/v1/cancellations", KEYED, withPreview("payment", preview));
+        assertProblem(rig.post("/v1/cancellations", KEYED, PAYMENT), 422, "key_reused");
+    }
+
+    @Test
     void aSlipStartsNothing() {
         assertInvalid(rig.post("/v1/cancellations", OPERATOR, ""), "body", "empty");
         assertInvalid(rig.post("/v1/cancellations", OPERATOR, "{\"service\": \"\"}"), "service", "blank");
@@ -134,6 +168,23 @@ class JobsTest {
                    "filter": {"service": null, "reason": null}},
                   {"at": "1970-01-01T00:00:01.001Z", "verb": "cancel", "customer": "c1", "order": "o1", "job": null, "filter": null}],
                  "unanswered_shards": [2]}"""));
+    }
+
+    private String preview() {
+        rig.cluster.reply((shard, _) -> Reply.newBuilder()
+                .setCauses(Causes.newBuilder()
+                        .setLastNumber(100 + shard)
+                        .addCauses(Causes.Cause.newBuilder()
+                                .setService("payment")
+                                .setReason(Reason.PAYMENT_UNAVAILABLE)
+                                .setCount(shard))));
+        JsonNode preview = json(rig.post("/v1/cancellations?dry_run=true", OPERATOR, PAYMENT));
+        keepJobs();
+        return preview.get("preview").asString();
+    }
+
+    private static String withPreview(String service, String preview) {
+        return "{\"service\": \"%s\", \"preview\": \"%s\"}".formatted(service, preview);
     }
 
     private String startWithoutShardOne() {

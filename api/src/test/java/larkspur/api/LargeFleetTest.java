@@ -54,7 +54,7 @@ class LargeFleetTest {
         JsonNode page = json(rig.get("/v1/cluster"));
 
         assertThat(rig.took).isLessThan(Duration.ofSeconds(4));
-        assertThat(page.at("/backlog/moving").asInt()).isEqualTo(SHARDS - rig.cluster.down.size());
+        assertThat(page.at("/backlog/at_least/moving").asInt()).isEqualTo(SHARDS - rig.cluster.down.size());
         assertThat(page.at("/backlog/unanswered_shards")).hasSameSizeAs(rig.cluster.down);
         List<JsonNode> nodes = new ArrayList<>(page.get("nodes").values());
         while (page.hasNonNull("next_cursor")) {

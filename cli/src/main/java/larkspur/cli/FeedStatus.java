@@ -17,8 +17,10 @@ record FeedStatus(JsonNode cluster) {
         long discarded = feed.path("discarded").asLong();
         if (on > 0) {
             out.printf(
-                    "Feed:    %,d events to send, the oldest for %,d s%n",
-                    feed.path("events").asLong(), feed.path("lag_ms").asLong() / 1000);
+                    "Feed:    %,d events to send, the oldest for %,d s%s%n",
+                    feed.path("events").asLong(),
+                    feed.path("lag_ms").asLong() / 1000,
+                    cluster.at("/backlog/unanswered_shards").isEmpty() ? "" : ", in the shards that answered");
             printTroubles(out);
         }
         if (on > 0 && off > 0) {

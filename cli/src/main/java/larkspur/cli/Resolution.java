@@ -10,6 +10,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Replays, cancels or dismisses one order, or previews, confirms and follows a job that does so for many. */
 abstract sealed class Resolution implements Callable<Integer> {
@@ -18,11 +19,7 @@ abstract sealed class Resolution implements Callable<Integer> {
     @Command(name = "replay", description = "Resume one parked order, those that match a filter, or all.")
     static final class Replay extends Resolution {
         Replay() {
-            super(
-                    "replay",
-                    Job.REPLAYS,
-                    "cancel those whose holds are expiring; for any other, see the nodes' logs",
-                    true);
+            super("replay", Job.REPLAYS, "the nodes' logs say why", true);
         }
     }
 
@@ -43,7 +40,7 @@ abstract sealed class Resolution implements Callable<Integer> {
             super(
                     "dismiss",
                     Job.DISMISSALS,
-                    "only a final order's refused capture, void or release can be dismissed",
+                    "only a final order's refused capture, void or release can be dismissed, and only if all of the order's dead letters matched",
                     false);
         }
     }
@@ -101,8 +98,8 @@ abstract sealed class Resolution implements Callable<Integer> {
     private int resolveMany() throws IOException, InterruptedException {
         Api api = operator.api();
         PrintWriter aside = operator.aside();
-        String body = Json.MAPPER.writeValueAsString(filter.fields());
-        JsonNode preview = api.post(jobs + "?dry_run=true", body);
+        ObjectNode body = Json.MAPPER.valueToTree(filter.fields());
+        JsonNode preview = api.post(jobs + "?dry_run=true", body.toString());
         long matched = preview.path("matched").asLong();
         if (dryRun || matched == 0) {
             operator.print(preview, out -> DeadLettersCommand.printCauses(preview, filter, out));
@@ -113,7 +110,9 @@ abstract sealed class Resolution implements Callable<Integer> {
             operator.confirm("%,d matched. Go on and %s? [y/N]".formatted(matched, verb), "y|yes");
         }
 
-        var job = new Job(api.post(jobs, body));
+        // More may have been parked while the operator thought about it, and the preview's token leaves those out.
+        var job = new Job(
+                api.post(jobs, body.set("preview", preview.path("preview")).toString()));
         aside.printf("The job goes on even if you leave. To stop it: larkspur dead-letters stop %s%n", job.id());
         Duration asking = Duration.ZERO;
         while (job.isRunning()) {

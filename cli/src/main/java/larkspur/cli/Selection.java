@@ -29,7 +29,8 @@ final class Selection {
                 names = "--reason",
                 paramLabel = "REASON",
                 converter = Word.class,
-                description = "payment_unavailable, warehouse_unavailable, processing_error or provider_refused.")
+                description =
+                        "payment_unavailable, warehouse_unavailable, processing_error, hold_expired or provider_refused.")
         private @Nullable String reason;
 
         Map<String, String> fields() {
@@ -48,7 +49,7 @@ final class Selection {
         /** Says that nothing matched, and what would have. */
         String noMatch() {
             return (fields().isEmpty() ? "There are no dead letters." : "No dead letter matches " + fields() + ".")
-                    + " An order has one only once its retry budget has run out, its handler keeps failing, or a"
+                    + " An order has one only once its retry budget has run out, its hold has expired, its handler keeps failing, or a"
                     + " provider has refused its capture or undo for good. A pending order is still being retried.";
         }
 

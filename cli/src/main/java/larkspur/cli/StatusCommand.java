@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -61,29 +62,39 @@ final class StatusCommand implements Callable<Integer> {
                     "%,d nodes are ready, find both providers ok, and are not shown.%n", nodes.size() - shown.size());
         }
 
-        JsonNode backlog = cluster.path("backlog");
-        out.printf(
-                "%nOrders:  %,d accepted, %,d settled%n",
-                backlog.path("accepted").asLong(), backlog.path("settled").asLong());
-        out.printf(
-                "Backlog: %,d moving and %,d stuck, with a limit of %,d; %,d finishing a capture or an undo%n",
-                backlog.path("moving").asLong(),
-                backlog.path("stuck").asLong(),
-                backlog.path("limit").asLong(),
-                backlog.path("finishing").asLong());
-        long parked = backlog.path("dead_letters").asLong();
-        out.printf("Dead letters: %,d%s%n", parked, parked == 0 ? "" : " (see `larkspur dead-letters causes`)");
-        new FeedStatus(cluster).print(out);
-        if (!backlog.path("unanswered_shards").isEmpty()) {
-            out.println("These shards did not answer, and are left out of the sums: "
-                    + Table.few(backlog.path("unanswered_shards").valueStream()));
-        }
+        describeBacklog(cluster, out);
         new Moves(cluster.path("moves")).print(out);
         if (nodes.stream().noneMatch(NodeStatus::leadsDirectory)) {
             out.println(
                     "The directory has no leader. Orders don't need it, but nothing is repaired or moved until it has.");
         }
         nodes.forEach(node -> describeWaits(node, out));
+    }
+
+    private static void describeBacklog(JsonNode cluster, PrintWriter out) {
+        JsonNode backlog = cluster.path("backlog");
+        JsonNode unanswered = backlog.path("unanswered_shards");
+        if (!unanswered.isEmpty()) {
+            out.printf(
+                    "%nThese shards did not answer, so the totals are unknown: %s%n",
+                    Table.few(unanswered.valueStream()));
+        } else {
+            out.println();
+        }
+        JsonNode sums = unanswered.isEmpty() ? backlog : backlog.path("at_least");
+        UnaryOperator<String> count = name -> {
+            long sum = sums.path(name).asLong(0);
+            return unanswered.isEmpty() ? "%,d".formatted(sum) : sum == 0 ? "?" : "at least %,d".formatted(sum);
+        };
+        out.printf("Orders:  %s accepted, %s settled%n", count.apply("accepted"), count.apply("settled"));
+        out.printf(
+                "Backlog: %s moving and %s stuck, with a limit of %s; %s finishing a capture or an undo%n",
+                count.apply("moving"), count.apply("stuck"), count.apply("limit"), count.apply("finishing"));
+        out.printf(
+                "Dead letters: %s%s%n",
+                count.apply("dead_letters"),
+                sums.path("dead_letters").asLong(0) == 0 ? "" : " (see `larkspur dead-letters causes`)");
+        new FeedStatus(cluster).print(out);
     }
 
     private static void describeWaits(NodeStatus node, PrintWriter out) {

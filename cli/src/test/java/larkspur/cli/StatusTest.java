@@ -10,6 +10,20 @@ import org.junit.jupiter.api.Test;
 
 class StatusTest {
     @Test
+    void aSumThatLeavesShardsOutIsNeverShownAsZero() {
+        var text = new StringWriter();
+
+        StatusCommand.describe(Json.MAPPER.readTree("""
+                {"nodes": [], "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []},
+                 "backlog": {"moving": null, "stuck": null, "unanswered_shards": [1, 2],
+                   "at_least": {"moving": 0, "stuck": 4, "dead_letters": 0}}}
+                """), new PrintWriter(text));
+
+        assertThat(text.toString())
+                .contains("the totals are unknown", "Backlog: ? moving and at least 4 stuck", "Dead letters: ?");
+    }
+
+    @Test
     void aThousandNodesFitOnAScreenThatShowsTheOneInTrouble() {
         String nodes = IntStream.range(0, 1000)
                 .mapToObj(id -> """

@@ -126,9 +126,10 @@ final class Shop {
     void awaitRest() {
         await(
                 "/v1/cluster",
-                status -> status.at("/backlog/moving").asLong()
-                                + status.at("/backlog/finishing").asLong()
-                        == 0);
+                status -> status.at("/backlog/unanswered_shards").isEmpty()
+                        && status.at("/backlog/moving").asLong()
+                                        + status.at("/backlog/finishing").asLong()
+                                == 0);
     }
 
     JsonNode await(String target, Predicate<JsonNode> condition) {

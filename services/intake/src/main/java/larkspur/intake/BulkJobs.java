@@ -1,5 +1,6 @@
 package larkspur.intake;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -9,6 +10,7 @@ import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.Jobs;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
@@ -18,7 +20,8 @@ import larkspur.rules.Transactions;
 
 /**
  * A shard's part of replaying or cancelling many orders. A job's cursor commits with the orders that it has passed, so any
- * leader carries on where the last one stopped, and no order is taken twice.
+ * leader carries on where the last one stopped, and no order is taken twice. It takes only the letters that had been filed by
+ * its preview, or by its start if it had none. Their numbers say which those are, since the time of day can go back.
  */
 final class BulkJobs {
     private static final Cell<JobBook> BOOK = new Cell<>('j', JobBook.getDefaultInstance());
@@ -39,10 +42,11 @@ final class BulkJobs {
 
     /** What a job does with a letter, and how it counts that. */
     private interface Treatment {
-        void apply(Transaction tx, Job.Builder job, DeadLetters.Filed letter);
+        void apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
     }
 
-    static Reply.Builder start(Transaction tx, StartJob spec) {
+    static Reply.Builder start(Transaction tx, Request request) {
+        StartJob spec = request.getStartJob();
         JobBook.Builder book = book(tx).toBuilder();
         if (indexOf(book, spec.getId()).isEmpty()) {
             if (book.getEntriesCount() >= KEPT) {
@@ -53,7 +57,13 @@ final class BulkJobs {
                         .orElse(0));
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
+            long lastNumber = DeadLetters.lastNumber(tx);
+            if (request.hasPreviewed()) {
+                matched = Math.min(matched, request.getPreviewed().getMatched());
+                lastNumber = Math.min(lastNumber, request.getPreviewed().getLastNumber());
+            }
             book.addEntriesBuilder()
+                    .setLastNumber(lastNumber)
                     .setJob(Job.newBuilder()
                             .setSpec(spec)
                             .setStartedAt(tx.wallMillis())
@@ -94,7 +104,7 @@ final class BulkJobs {
     boolean advance(Transactions store) {
         return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, this::take))
                 .or(() -> store.attempt(tx -> advance(tx, 1, this::take)))
-                .or(() -> store.attempt(tx -> advance(tx, 1, (_, job, _) -> refuse(job))))
+                .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> refuse(entry.getJobBuilder()))))
                 .orElse(false);
     }
 
@@ -120,29 +130,41 @@ final class BulkJobs {
         // One more than it may take, so that a job which takes its last order needs no further room to find that out.
         List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
         for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
-            treatment.apply(tx, job, letter);
+            if (letter.row().getNumber() <= entry.getLastNumber() && !hasTakenAll(job)) {
+                treatment.apply(tx, next, letter);
+            }
             next.setCursor(Bytes.next(letter.key()));
         }
-        // Letters that were parked after the start and lie ahead of the cursor are taken too.
-        job.setMatched(Math.max(job.getMatched(), job.getDone() + job.getRefused()));
-        if (letters.size() <= limit) {
+        if (letters.size() <= limit || hasTakenAll(job)) {
             job.setState(Job.State.FINISHED);
         }
         return next.build();
     }
 
     /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
-    private void take(Transaction tx, Job.Builder job, DeadLetters.Filed letter) {
+    private void take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
+        Job.Builder job = entry.getJobBuilder();
+        Verb verb = job.getSpec().getVerb();
         StoredOrder order = StoredOrder.get(tx, letter.order());
-        int letters = DeadLetters.keysOf(order, job.getSpec().getFilter()).size();
+        // Those behind the cursor have been counted as refused.
+        long letters = DeadLetters.of(order, job.getSpec().getFilter()).stream()
+                .filter(each -> each.row().getNumber() <= entry.getLastNumber())
+                .filter(each -> ByteString.unsignedLexicographicalComparator().compare(each.key(), letter.key()) >= 0)
+                .count();
         if (letters == 0) {
             return;
         }
-        if (interventions.apply(job.getSpec().getVerb(), order).isEmpty()) {
+        // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
+        boolean dropsUnseen = verb == Verb.DISMISS && letters < order.row().getLettersCount();
+        if (!dropsUnseen && interventions.apply(verb, order).isEmpty()) {
             job.setDone(job.getDone() + letters);
         } else {
             refuse(job);
         }
+    }
+
+    private static boolean hasTakenAll(Job.Builder job) {
+        return job.getDone() + job.getRefused() >= job.getMatched();
     }
 
     private static void refuse(Job.Builder job) {

@@ -68,12 +68,15 @@ final class DeadLetters {
                 .setForward(forward)
                 .build();
         row.addLetters(letter);
+        long number = lastNumber(tx) + 1;
+        COUNTS.set(tx, COUNTS.get(tx).toBuilder().setLastNumber(number).build());
         LETTERS.insert(
                 tx,
                 keyOf(order, letter),
                 LetterRow.newBuilder()
                         .setError(error)
                         .setParkedAt(tx.wallMillis())
+                        .setNumber(number)
                         .build());
         recount(tx, letter, 1);
     }
@@ -105,8 +108,8 @@ final class DeadLetters {
         DeadLetterPage.Builder page = DeadLetterPage.newBuilder();
         if (request.hasOrder()) {
             StoredOrder.find(tx, request.getOrder())
-                    .ifPresent(order -> keysOf(order, request.getFilter())
-                            .forEach(key -> page.addDeadLetters(new Filed(key, LETTERS.getOrEmpty(tx, key)).view())));
+                    .ifPresent(order ->
+                            of(order, request.getFilter()).forEach(letter -> page.addDeadLetters(letter.view())));
             return page;
         }
         for (Filed letter : find(tx, request.getFilter(), request.getCursor(), request.getLimit() + 1)) {
@@ -119,21 +122,27 @@ final class DeadLetters {
         return page;
     }
 
-    static List<ByteString> keysOf(StoredOrder order, DeadLetterFilter filter) {
+    static List<Filed> of(StoredOrder order, DeadLetterFilter filter) {
         return order.row().getLettersList().stream()
                 .filter(letter -> matches(filter, causeOf(letter)))
                 .map(letter -> keyOf(order, letter))
+                .map(key -> new Filed(key, LETTERS.getOrEmpty(order.tx(), key)))
                 .toList();
     }
 
     static Causes.Builder causes(Transaction tx, DeadLetterFilter filter) {
-        Causes.Builder causes = Causes.newBuilder();
+        Causes.Builder causes = Causes.newBuilder().setLastNumber(lastNumber(tx));
         matching(tx, filter)
                 .forEach((cause, count) -> causes.addCauses(Causes.Cause.newBuilder()
                         .setService(service(cause >> Byte.SIZE))
                         .setReasonValue(cause & 0xFF)
                         .setCount(count)));
         return causes;
+    }
+
+    /** Every letter that is filed from now on has a higher number. */
+    static long lastNumber(Transaction tx) {
+        return COUNTS.get(tx).getLastNumber();
     }
 
     static long count(Transaction tx, DeadLetterFilter filter) {

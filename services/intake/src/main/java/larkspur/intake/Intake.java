@@ -130,7 +130,7 @@ public final class Intake implements Answerer<Request, Reply> {
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->
                 Reply.newBuilder().setCauses(DeadLetters.causes(tx, request.getCountDeadLetters()));
-            case START_JOB -> BulkJobs.start(tx, request.getStartJob());
+            case START_JOB -> BulkJobs.start(tx, request);
             case STOP_JOB -> BulkJobs.stop(tx, request.getStopJob());
             case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs());
             case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));

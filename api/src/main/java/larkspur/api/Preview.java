@@ -1,0 +1,67 @@
+package larkspur.api;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Base64;
+import java.util.List;
+import java.util.zip.CRC32;
+import larkspur.api.v1.PreviewToken;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Previewed;
+import larkspur.intake.v1.Verb;
+
+/**
+ * What a dry run saw in each shard. The caller carries it to the start of the job as an opaque token, so no node has to remember
+ * a preview, and any node can start its job.
+ */
+record Preview(PreviewToken token) {
+    static final String FIELD = "preview";
+
+    static Preview of(Verb verb, DeadLetterFilter filter, List<Previewed> byShard) {
+        PreviewToken.Builder token = PreviewToken.newBuilder();
+        for (Previewed part : byShard) {
+            // A shard without a match has nothing to take, and its zero keeps a large cluster's token short.
+            token.addMatched(part.getMatched()).addLastNumber(part.getMatched() == 0 ? 0 : part.getLastNumber());
+        }
+        return new Preview(
+                token.setChecksum(checksum(verb, filter, token.build())).build());
+    }
+
+    /** Refuses a token that is damaged, or was given for another verb or filter. */
+    static Preview parse(String text, Verb verb, DeadLetterFilter filter, int shards) {
+        PreviewToken token;
+        try {
+            token = PreviewToken.parseFrom(Base64.getUrlDecoder().decode(text.strip()));
+        } catch (IllegalArgumentException | InvalidProtocolBufferException e) {
+            throw mismatch();
+        }
+        if (token.getMatchedCount() != shards
+                || token.getLastNumberCount() != shards
+                || token.getChecksum() != checksum(verb, filter, token)) {
+            throw mismatch();
+        }
+        return new Preview(token);
+    }
+
+    String text() {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(token.toByteArray());
+    }
+
+    Previewed part(int shard) {
+        return Previewed.newBuilder()
+                .setMatched(token.getMatched(shard))
+                .setLastNumber(token.getLastNumber(shard))
+                .build();
+    }
+
+    private static int checksum(Verb verb, DeadLetterFilter filter, PreviewToken token) {
+        CRC32 sum = new CRC32();
+        sum.update(verb.getNumber());
+        sum.update(filter.toByteArray());
+        sum.update(token.toBuilder().clearChecksum().build().toByteArray());
+        return (int) sum.getValue();
+    }
+
+    private static Problem mismatch() {
+        return Problem.invalid(FIELD, "must be the whole value that a dry run gave for the same action and filter");
+    }
+}
