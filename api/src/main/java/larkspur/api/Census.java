@@ -152,7 +152,9 @@ final class Census {
         } else {
             json.writeNullProperty("calls_per_second");
         }
-        json.writeNumberProperty("in_flight", gate.getInFlight());
+        json.writeNumberProperty("in_flight", gate.getInFlight())
+                .writeNumberProperty("recent_calls", gate.getRecentCalls())
+                .writeNumberProperty("recent_failures", gate.getRecentFailures());
     }
 
     /** A sum that leaves shards out is not the cluster's, and a reader would take its 0 for an empty backlog. */

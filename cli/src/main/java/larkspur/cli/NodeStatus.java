@@ -9,6 +9,9 @@ import tools.jackson.databind.JsonNode;
 record NodeStatus(JsonNode json) {
     private static final String DIRECTORY = Directory.GROUP.service();
 
+    /** A healthy provider drops the odd call, and a retry hides that. From this share on, shoppers notice. */
+    private static final double FAILING_SHARE = 0.01;
+
     static List<NodeStatus> all(JsonNode cluster) {
         return cluster.path("nodes").valueStream().map(NodeStatus::new).toList();
     }
@@ -70,6 +73,11 @@ record NodeStatus(JsonNode json) {
             if (gate.path("provider").asString().equals(provider)) {
                 if (!gate.path("down_operations").isEmpty()) {
                     return "down: " + Table.few(gate.path("down_operations").valueStream());
+                }
+                long calls = gate.path("recent_calls").asLong(0);
+                long failures = gate.path("recent_failures").asLong(0);
+                if (failures > 0 && failures >= FAILING_SHARE * calls) {
+                    return "%,d of %,d calls failed".formatted(failures, calls);
                 }
                 JsonNode limit = gate.path("calls_per_second");
                 return limit.isNumber() ? "held to %,.0f/s".formatted(limit.asDouble()) : "ok";

@@ -89,7 +89,9 @@ final class Reports {
             NodeReport.Gate.Builder entry = report.addGatesBuilder()
                     .setProvider(provider)
                     .addAllDownOperations(status.downOperations())
-                    .setInFlight(status.inFlight());
+                    .setInFlight(status.inFlight())
+                    .setRecentCalls(status.recentCalls())
+                    .setRecentFailures(status.recentFailures());
             if (Double.isFinite(status.callsPerSecond())) {
                 entry.setCallsPerSecond(status.callsPerSecond());
             }

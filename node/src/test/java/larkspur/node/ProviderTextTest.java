@@ -15,7 +15,8 @@ class ProviderTextTest {
     /** What a rule throws is logged, and kept in the order's dead letter. */
     @Test
     void anUnknownResultIsNotQuoted() {
-        Verdict verdict = Verdict.newBuilder().setResult("no such card: tok_123").build();
+        Verdict verdict =
+                Verdict.newBuilder().setResult("no such card: tok_123").build();
         for (StepRules rules : List.of(new Payment(), new Stock(), new Shipping())) {
             String operation = rules.operations().forward();
             assertThatThrownBy(() -> rules.outcome(operation, ProviderRequest.getDefaultInstance(), verdict))

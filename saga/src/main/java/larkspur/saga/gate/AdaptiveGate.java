@@ -30,6 +30,7 @@ public final class AdaptiveGate implements Gate {
     private final Rate rate;
     private final Turns turns = new Turns();
     private final Map<String, Operation> operations = new LinkedHashMap<>();
+    private final RecentCalls recent = new RecentCalls();
     private int inFlight;
 
     /** @param nodes about how many call the provider, each through a gate of its own */
@@ -52,7 +53,8 @@ public final class AdaptiveGate implements Gate {
                 .filter(entry -> entry.getValue().isDown())
                 .map(Map.Entry::getKey)
                 .toList();
-        return new Status(down, rate.limit(clock.getAsLong()), inFlight);
+        long now = clock.getAsLong();
+        return new Status(down, rate.limit(now), inFlight, recent.calls(now), recent.failures(now));
     }
 
     private final class Operation implements Circuit {
@@ -130,6 +132,7 @@ public final class AdaptiveGate implements Gate {
                 inFlight--;
                 retries.settle(lane, result);
                 long now = clock.getAsLong();
+                recent.record(result, now);
                 switch (result) {
                     case ANSWERED -> heard(now);
                     case THROTTLED -> {

@@ -66,6 +66,8 @@ public interface Gate {
      * A gate's state.
      *
      * @param callsPerSecond the rate that the gate allows now; infinite until the provider has pushed back
+     * @param recentCalls those that ended in the last 90 s, of which {@code recentFailures} failed
      */
-    record Status(List<String> downOperations, double callsPerSecond, int inFlight) {}
+    record Status(
+            List<String> downOperations, double callsPerSecond, int inFlight, long recentCalls, long recentFailures) {}
 }

@@ -99,6 +99,6 @@ class HealthyProviderTest {
             permit.finish(Result.UNUSED);
             assertThatIllegalStateException().isThrownBy(() -> permit.finish(Result.UNUSED));
         }
-        assertThat(gate.status()).isEqualTo(new Gate.Status(List.of(), Double.POSITIVE_INFINITY, 0));
+        assertThat(gate.status()).isEqualTo(new Gate.Status(List.of(), Double.POSITIVE_INFINITY, 0, 0, 0));
     }
 }
