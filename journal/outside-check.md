@@ -142,3 +142,35 @@ that had held now broke. One run of each can't tell whether the fix, the machine
 - **`archive` (D11).** `archive away` starts under a millisecond after the fault before it ends, and D11 takes every request that was sent during a fault. The two
   requests were sent 6 and 10 ms before that end, and answered 22 and 11 ms after it. Their orders had been accepted 9 and 13 s earlier, and are archived after 4 s. This looks like a
   flaw of the check. It was left as it is, and both count as broken. Each seed fails without them too.
+
+## Twins, restores and expiring holds
+
+Twelve scenarios had passed on a release that could lose a charged order, charge twice and ship unpaid goods. Each of them kept to one process
+for each node, one old disk at a time and holds of a week. Four scenarios were added from the reports of those faults, without reading the fixes.
+
+| Scenario, seed 1 at ec5ea85 | What it found |
+|---|---|
+| `twins` | 551 orders accepted around the fault were lost, and 13 were booked twice. The killed leader never became ready again |
+| `replaced` | 599 were lost, and 6 were booked twice. The same leader never became ready again |
+| Both, with only the part in which two processes run at once | Neither process stopped, in 4 of 4 tries |
+| `restore` | 1,806 orders were captured twice and 1,434 booked twice. 2,000 answers said that a stuck order had no charge or hold when it had |
+| `holds` | 4,161 orders were booked on an expired hold and never charged. With healthy providers, holds of 8 s confirmed |
+
+A failing run takes about four minutes, since it waits out the limits for readiness and settling.
+
+**How a restore is judged.** One option was to stop the shoppers between the copy and the restore, so that no order could be lost. That leaves out
+the keys that are sent again after their order was forgotten, and the cursors and versions that shoppers still hold. So the load goes on, and the judge
+turns every request of the forgotten time into an unanswered one. It drops an order only if neither a client nor a provider had heard of it before
+the copy, and no answer shows it afterwards. The usual rules then apply, with three allowances. A forgotten replay may explain a second hold,
+and a stuck order that has moved. A key may be sent again if its forgotten call had no effect. And the goods of lost orders stay reserved.
+On the release, the rules on lost orders, lists and keys (P2, P7, P17, P18) held in `restore`, which shows that the forgetting itself accuses nobody.
+
+**Two wrong guesses.** The judge first took every void for an executed call. The void of an expired hold finds nothing, so 623 honest answers were flagged.
+Such a hold now counts as live until that void, which is stricter than ending it at its expiry, because a replay that skips the void still breaks P3. And a stuck
+order that said `hold: none` before the copy was blamed for the hold of a forgotten replay, which a unit test showed.
+
+**`charge: unknown`** is new, and claims nothing. Accepting it everywhere would have let any answer dodge P12 and P15, so it is accepted only after a
+restart of all nodes. The limit on look-ups after a node fault (P23) was left as it is, although such a restart now causes more of them.
+
+**Not played.** The check has no scenario for emptied folders beside an archive, keys past their window, the permissions of files, a false
+`payment_unavailable` after a node lost its peers, the last try within a budget, the pages, a stepping clock or a provider's unusable answer.

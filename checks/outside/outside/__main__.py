@@ -17,6 +17,7 @@ from pathlib import Path
 from .broker import fetch_jars
 from .cluster import LAUNCHER
 from .judge.evidence import Evidence
+from .judge.restores import without_the_forgotten
 from .judge.verdicts import PROMISES
 from .record import Record, read_facts, read_ledgers
 from .report import Outcome, examine_and_count, outcome_of, print_report
@@ -24,17 +25,22 @@ from .scenarios import LANES
 from .trial import Scenario, conduct
 
 TRIAL_LIMIT_S = 480  # only ends a trial that hangs; each fault and move has a limit of its own
-# A cluster has ports from +0, +99 and +198, and its proxy from +20. The last lane has no proxy, and fits in the gaps.
-LANE_PORTS = (0, 200, 60)
+# A cluster has ports from +0, +99 and +198, and its proxy from +20. The third lane has no proxy, and fits in the gaps.
+LANE_PORTS = (0, 200, 60, 400)
+CLUSTER_PORTS = 200
 
 
 def parse_options() -> argparse.Namespace:
     names = [scenario.name for lane in LANES for scenario in lane]
     parser = argparse.ArgumentParser(prog="checks/outside/run", description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="picks the orders and the faults (default 1)")
-    parser.add_argument("--port", type=int, default=29000, help="the first of 400 free ports (default 29000)")
+    parser.add_argument("--port", type=int, default=29000, help="the first of 600 free ports (default 29000)")
     parser.add_argument("--dir", type=Path, help="a new folder for the evidence (default: a temporary one)")
     parser.add_argument("--only", nargs="+", choices=names, default=names, help="run only these scenarios")
+    parser.add_argument(
+        "--larkspur", type=Path, default=LAUNCHER, help="the launcher of the build to check (default: this checkout's)"
+    )
+    parser.add_argument("--side-by-side", action="store_true", help="run all at once, with 200 ports and 4 cores each")
     parser.add_argument("--judge", action="store_true", help="start nothing, and judge the evidence in --dir again")
     options = parser.parse_args()
     if options.judge and not options.dir:
@@ -42,6 +48,7 @@ def parse_options() -> argparse.Namespace:
     if options.dir and options.dir.exists() and not options.judge:
         parser.error(f"{options.dir} exists; name a new folder")
     options.dir = (options.dir or Path(tempfile.mkdtemp(prefix="larkspur-outside-"))).resolve()
+    options.larkspur = options.larkspur.resolve()
     options.all = set(options.only) == set(names)
     return options
 
@@ -56,8 +63,9 @@ def run_trial(scenario: Scenario, port: int, options: argparse.Namespace) -> Out
     try:
         if not options.judge:
             folder.mkdir(parents=True)
-            asyncio.run(asyncio.wait_for(conduct(scenario, folder, port, options.seed), TRIAL_LIMIT_S))
-        record = Record.of(read_facts(folder), read_ledgers(folder))
+            trial = conduct(scenario, folder, port, options.seed, options.larkspur)
+            asyncio.run(asyncio.wait_for(trial, TRIAL_LIMIT_S))
+        record = without_the_forgotten(Record.of(read_facts(folder), read_ledgers(folder)))
         outcome = outcome_of(folder, record, examine_and_count(Evidence(record)))
     except Exception:
         print(f"{scenario.name}: DID NOT FINISH\n{traceback.format_exc()}", file=sys.stderr)
@@ -74,15 +82,20 @@ def main() -> bool:
     options = parse_options()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     if not options.judge:
-        subprocess.run([LAUNCHER, "--help"], check=True, stdout=subprocess.DEVNULL)  # builds once, for all lanes
+        subprocess.run(
+            [options.larkspur, "--help"], check=True, stdout=subprocess.DEVNULL
+        )  # builds once, for all lanes
         if "feed" in options.only:
             fetch_jars()
     print(f"Seed {options.seed}; evidence in {options.dir}", file=sys.stderr)
     lanes = [[scenario for scenario in lane if scenario.name in options.only] for lane in LANES]
+    ports = LANE_PORTS
+    if options.side_by_side:
+        lanes = [[scenario] for lane in lanes for scenario in lane]
+        ports = range(0, CLUSTER_PORTS * len(lanes), CLUSTER_PORTS)
     with ProcessPoolExecutor(len(lanes), multiprocessing.get_context("fork")) as pool:
         runs = [
-            pool.submit(run_lane, lane, options.port + port, options)
-            for port, lane in zip(LANE_PORTS, lanes, strict=True)
+            pool.submit(run_lane, lane, options.port + port, options) for port, lane in zip(ports, lanes, strict=True)
         ]
         results = [outcome for run in runs for outcome in run.result()]
     outcomes = [outcome for outcome in results if outcome]

@@ -22,7 +22,8 @@ LAUNCHER = Path(__file__).resolve().parents[3] / "larkspur"
 
 
 class Cluster:
-    def __init__(self, folder: Path, port: int, size: int) -> None:
+    def __init__(self, folder: Path, port: int, size: int, launcher: Path) -> None:
+        self._launcher = launcher
         self.folder = folder
         self.archive = folder.with_name("archive")
         self.size = size
@@ -30,28 +31,27 @@ class Cluster:
         self.nodes = [Server(f"http://127.0.0.1:{port + node}") for node in range(size)]
         self.members = list(range(size))  # the nodes that a load balancer would know of, whether up or not
         self.zones: dict[int, str | None] = dict.fromkeys(self.members)
-        self._port = port
+        self.port = port
         self._pidfds: dict[int, int] = {}  # unlike a pid, these can't come to mean another process
         self._proxy: subprocess.Popen[bytes] | None = None
         self._supervisors: dict[int, asyncio.Task[None]] = {}
 
     async def up(self, *options: str) -> None:
-        await self._larkspur("up", "--nodes", str(self.size), "--port", str(self._port), *options)
+        await self._larkspur("up", "--nodes", str(self.size), "--port", str(self.port), *options)
         self.info = json.loads((self.folder / "cluster.json").read_text())
         self._pidfds = {node: os.pidfd_open(entry["pid"]) for node, entry in enumerate(self.info["nodes"])}
 
     async def down(self) -> None:
         for supervisor in self._supervisors.values():
             supervisor.cancel()
-        for node in self._pidfds:
-            self.send_signal(node, signal.SIGCONT)
+        self.thaw(self._pidfds)
         await self.stop(range(self.size, len(self.nodes)))
         await self._larkspur("down")
         if self._proxy:
             self._proxy.kill()
 
     async def _larkspur(self, command: str, *options: str) -> None:
-        arguments = [LAUNCHER, command, "--dir", self.folder, *options]
+        arguments = [self._launcher, command, "--dir", self.folder, *options]
         done = await asyncio.to_thread(subprocess.run, arguments, capture_output=True, text=True)
         if done.returncode:
             raise RuntimeError(f"larkspur {command} failed: {done.stdout}{done.stderr}")
@@ -60,11 +60,11 @@ class Cluster:
         """Gives each node --peers that lead to the others through the proxy."""
 
         def peers(node: int) -> list[str]:
-            ports = [proxy.proxy_port(self._port, node, other) for other in range(self.size)]
-            ports[node] = proxy.peer_port(self._port, node)
+            ports = [proxy.proxy_port(self.port, node, other) for other in range(self.size)]
+            ports[node] = proxy.peer_port(self.port, node)
             return ["--peers", ",".join(f"127.0.0.1:{port}" for port in ports)]
 
-        command = [sys.executable, "-P", proxy.__file__, str(self._port), str(self.size)]
+        command = [sys.executable, "-P", proxy.__file__, str(self.port), str(self.size)]
         self._proxy = subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0, start_new_session=True)
         await self.found_again(peers)
 
@@ -85,7 +85,7 @@ class Cluster:
     def add_node(self, zone: str | None) -> int:
         """Starts a node that joins. The launcher and the file of secrets are the founders'."""
         node = len(self.nodes)
-        self.nodes.append(Server(f"http://127.0.0.1:{self._port + node}"))
+        self.nodes.append(Server(f"http://127.0.0.1:{self.port + node}"))
         self.zones[node] = zone
         data_dir, log = self.folder / "data" / f"node-{node}", self.folder / "logs" / f"node-{node}.log"
         command = [self.info["nodes"][0]["command"][0], "node", f"--config={self.folder / 'secrets.properties'}"]
@@ -129,6 +129,18 @@ class Cluster:
     def send_signal(self, node: int, number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
             signal.pidfd_send_signal(self._pidfds[node], number)
+
+    async def freeze(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.send_signal(node, signal.SIGSTOP)
+        await asyncio.sleep(0.05)  # for their threads to come to a halt
+
+    def thaw(self, nodes: Iterable[int]) -> None:
+        for node in nodes:
+            self.send_signal(node, signal.SIGCONT)
+
+    async def copy_folder(self, node: int, copy: Path) -> None:
+        await asyncio.to_thread(subprocess.run, ["cp", "-a", "--sparse=always", self.data_dir(node), copy], check=True)
 
     def running(self, node: int) -> bool:
         with selectors.DefaultSelector() as exits:

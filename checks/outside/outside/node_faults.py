@@ -5,7 +5,6 @@ import contextlib
 import random
 import shutil
 import signal
-import subprocess
 import time
 from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
@@ -36,7 +35,7 @@ class NodeFaults:
             await self._bounce(node, signal.SIGTERM)
 
     async def kill_all(self, moving: int | None = None) -> None:
-        async with self._fault_on("SIGKILL of all nodes", moving, leaves_majority=False):
+        async with self._fault_on("SIGKILL of all nodes", moving, of_all=True):
             await self._cluster.stop(self._cluster.members)
             for node in self._cluster.members:
                 self._cluster.start(node)
@@ -151,12 +150,14 @@ class NodeFaults:
         self._recorder.add(Probe("D9", bool(held), f"node {node} should wait for node {peer}: {replicas}"))
 
     def _fault_on(
-        self, name: str, moving: int | None, leaves_majority: bool = True
+        self, name: str, moving: int | None, of_all: bool = False
     ) -> contextlib.AbstractAsyncContextManager[int]:
         """Strikes at once the node whose replicas are `moving`, or else any node after a pause."""
         if moving is None:
-            return self.fault(name, leaves_majority=leaves_majority)
-        return self.fault(f"{name}, in mid-move", [moving], leaves_majority, moves_leaders=True, at_once=True)
+            return self.fault(name, leaves_majority=not of_all, restarts_all=of_all)
+        return self.fault(
+            f"{name}, in mid-move", [moving], not of_all, moves_leaders=True, at_once=True, restarts_all=of_all
+        )
 
     @contextlib.asynccontextmanager
     async def fault(
@@ -167,6 +168,7 @@ class NodeFaults:
         moves_leaders: bool = False,
         planned: str | None = None,
         at_once: bool = False,
+        restarts_all: bool = False,
     ) -> AsyncIterator[int]:
         """Draws a victim unless some are named. No shard counts as spared if other nodes may lose leaders too."""
         if not at_once:
@@ -180,7 +182,9 @@ class NodeFaults:
         yield victims[0] if victims else -1
         trouble = await self._cluster.await_ready()
         await asyncio.sleep(1)
-        self._recorder.add(Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned))
+        self._recorder.add(
+            Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned, restarts_all=restarts_all)
+        )
         self._recorder.add(Probe("D1", not trouble, f"after '{name}' on {victims} at {start:.3f}: {trouble}"))
         if trouble:
             raise RuntimeError(f"the cluster did not recover from '{name}' on {victims}: {trouble}")
@@ -195,11 +199,9 @@ class NodeFaults:
 
     async def _copy(self, node: int) -> Path:
         copy = self._cluster.folder / "old-copy"
-        self._cluster.send_signal(node, signal.SIGSTOP)
-        await asyncio.sleep(0.05)
-        command = ["cp", "-a", "--sparse=always", self._cluster.data_dir(node), copy]
-        await asyncio.to_thread(subprocess.run, command, check=True)
-        self._cluster.send_signal(node, signal.SIGCONT)
+        await self._cluster.freeze([node])
+        await self._cluster.copy_folder(node, copy)
+        self._cluster.thaw([node])
         return copy
 
     async def _restart_from(self, node: int, copy: Path | None) -> None:

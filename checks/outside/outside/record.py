@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import sys
 import time
 import zlib
@@ -95,6 +96,14 @@ class Fault(NamedTuple):
     # For faults that overlap: the shards with a replica on a victim, and the victims of the others.
     struck: Sequence[int] | None = None
     other_victims: Sequence[int] = ()
+    restarts_all: bool = False  # no node stayed up, so none can tell whether its disk is old
+
+
+class Restore(NamedTuple):
+    """Every node's folder was copied just after the first time, and put back at the second."""
+
+    copied_at: float
+    restored_at: float
 
 
 class Letter(NamedTuple):
@@ -149,13 +158,15 @@ class Entry(NamedTuple):
     undone: list[int]
     tracking_number: str | None = None
     fault: str | None = None
+    expires: float = math.inf  # of a hold
 
     @classmethod
     def of(cls, line: dict[str, Any]) -> Self:
         times = (datetime.fromisoformat(line[name]).timestamp() for name in ("received_at", "executed_at"))
         extras = line.get("undone", []), line.get("tracking_number"), line.get("fault")
+        expires = datetime.fromisoformat(line["expires_at"]).timestamp() if "expires_at" in line else math.inf
         contents = {name: line["contents"][name] for name in CONTENTS if name in line["contents"]}
-        return cls(*_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras)
+        return cls(*_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras, expires)
 
 
 class Setup(NamedTuple):
@@ -177,7 +188,7 @@ class Stock(NamedTuple):
     free_at_end: int
 
 
-Fact = Intent | Call | Fault | Letter | Event | Glance | Probe | Setup | Stock
+Fact = Intent | Call | Fault | Letter | Event | Glance | Probe | Restore | Setup | Stock
 KINDS = {kind.__name__: kind for kind in Fact.__args__}
 
 
@@ -214,6 +225,7 @@ class Record:
     letters: list[Letter] = field(default_factory=list)
     events: list[Event] = field(default_factory=list)
     shard: int | None = None  # if it holds only that shard's customers
+    restores: list[Restore] = field(default_factory=list)
 
     @classmethod
     def of(cls, facts: Iterable[Fact], ledger: Iterable[Entry] = (), shard: int | None = None) -> Self:
@@ -221,7 +233,7 @@ class Record:
         for fact in facts:
             by_kind[type(fact)].append(fact)
         lists = (by_kind[kind] for kind in (Intent, Call, Fault, Probe, Stock))
-        return cls(by_kind[Setup][0], *lists, list(ledger), by_kind[Letter], by_kind[Event], shard)
+        return cls(by_kind[Setup][0], *lists, list(ledger), by_kind[Letter], by_kind[Event], shard, by_kind[Restore])
 
     def periods(self, name: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.name == name]

@@ -4,17 +4,19 @@ import asyncio
 import signal
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from .cluster import Cluster
+from .holds import play_holds
 from .mistakes import make_mistakes
 from .moves import REPAIR_AFTER_S
 from .providers import FAULTS
 from .record import Fault, Probe
+from .restores import BUDGET_S, play_restores
 from .settling import survey_letters
 from .shoppers import JINXED_TOKEN
-from .trial import RATE, Scenario, Trial
-
-CAPACITY = 1200
+from .trial import CAPACITY, CAPACITY_LIMITS, RATE, Scenario, Trial
+from .twins import play_twins
 
 
 async def _shuffled(trial: Trial, *faults: Callable[[], Awaitable[None]]) -> None:
@@ -146,7 +148,7 @@ async def _providers(trial: Trial) -> None:
 async def _outage(trial: Trial) -> None:
     """Payment is down until the backlog is full and half of it is stuck. It returns weak, and all is replayed."""
     payment = trial.providers.payment
-    await payment.put("settings", {"capacity": CAPACITY, "collapse": {"over_ratio": 1.5, "for_s": 3, "down_s": 20}})
+    await payment.put("settings", CAPACITY_LIMITS)
     await payment.put("faults", [{"fault": "refuse"}])
     async with trial.recorder.period("payment down"):
         await asyncio.sleep(35)
@@ -190,7 +192,9 @@ async def _poison(trial: Trial) -> None:
     await trial.cluster.down()
     await trial.cluster.up()
     await asyncio.sleep(3)
-    trial.recorder.add(Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False))
+    trial.recorder.add(
+        Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False, restarts_all=True)
+    )
 
 
 # The lanes run side by side, and each lane's scenarios in turn.
@@ -216,5 +220,11 @@ LANES = (
             "zones", _zones, nodes=6, prepare=Cluster.divide_into_zones, repair_after_s=REPAIR_AFTER_S, budget_s=8
         ),
         Scenario("split", _split, nodes=6, prepare=_split_the_services, budget_s=8),
+    ),
+    (
+        Scenario("twins", partial(play_twins, copied=True), nodes=4),
+        Scenario("replaced", partial(play_twins, copied=False), nodes=4),
+        Scenario("restore", play_restores, meddling=False, balances=False, budget_s=BUDGET_S),
+        Scenario("holds", play_holds, meddling=False, balances=False),
     ),
 )

@@ -32,21 +32,25 @@ async def survey_letters(client: Client) -> list[Letter]:
     return [letter for letter in await client.list_letters() if (letter.customer, letter.order) in final]
 
 
-async def settle(client: Client, providers: Providers, recorder: Recorder, limit_s: float) -> None:
+async def settle(
+    client: Client, providers: Providers, recorder: Recorder, limit_s: float, balances: bool = True
+) -> None:
     """The cluster's own counts only say when to stop waiting. Whether all is settled is for the judge."""
-    deadline = time.monotonic() + limit_s
+    deadline, quiet_s = time.monotonic() + limit_s, 0
     while time.monotonic() < deadline:
         await asyncio.sleep(1)
         cluster, replays = await client.ask("/v1/cluster"), await client.ask("/v1/replays")
         if not cluster or not replays or any(job["state"] == "running" for job in replays["jobs"]):
             continue
         backlog = cluster["backlog"]
+        busy = any(backlog[name] for name in ("moving", "finishing", "stuck", "dead_letters", "unanswered_shards"))
+        quiet_s = 0 if busy else quiet_s + 1
         if backlog["unanswered_shards"]:
             continue
         if backlog["stuck"] or backlog["dead_letters"]:  # a cancelled order can have a letter too
             await survey_letters(client)
             await client.replay_all()
-        elif not (backlog["moving"] or backlog["finishing"]) and await providers.balanced():
+        elif quiet_s and (await providers.balanced() if balances else quiet_s > STATUS_LAG_S):
             break
     letters = await client.ask("/v1/dead-letters/causes")
     recorder.add(Probe("P13", bool(letters) and not letters["total"], f"dead letters at the end: {letters}"))

@@ -19,6 +19,8 @@ from .settling import await_the_feed, settle
 from .shoppers import RAMP_S, SCARCE_STOCK, Shoppers
 
 RATE = 300
+CAPACITY = 1200  # of a weak provider, in calls a second: twice what new orders need
+CAPACITY_LIMITS = {"capacity": CAPACITY, "collapse": {"over_ratio": 1.5, "for_s": 3, "down_s": 20}}
 SETTLING_S = 90
 BROKER_PORT = 50  # above the cluster's first, in a gap that it leaves
 LATENCY_MS = {"p50": 40, "p99": 400}
@@ -35,6 +37,7 @@ class Scenario:
     archive_after_s: int | None = None
     meddling: bool = True
     feed: bool = False
+    balances: bool = True  # the providers' counts, which expired holds and forgotten orders leave uneven for good
     backlog_limit: int = 5_000_000
     budget_s: int = 900
     key_window_s: int = 86_400
@@ -64,12 +67,12 @@ class Trial:
         self.moves = Moves(cluster, self.client, self.nodes, recorder, random.Random(f"{seed}/moves"))
         self._scenario = scenario
         self._seed = seed
-        self._shoppers = Shoppers(self.client, recorder, seed, scenario.skew, scenario.linger_s)
+        self.shoppers = Shoppers(self.client, recorder, seed, scenario.skew, scenario.linger_s)
 
     async def run(self, folder: Path) -> None:
         await self._prepare()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._shoppers.arrive(RATE))
+            tasks.create_task(self.shoppers.arrive(RATE))
             tasks.create_task(self._meddle())
             await asyncio.sleep(RAMP_S + 3)
             try:
@@ -78,10 +81,10 @@ class Trial:
             except RuntimeError as error:
                 self.recorder.add(Probe("D1", False, f"the script stopped early: {error}"))
             await self.providers.put("faults", [])
-            self._shoppers.closed.set()
-        late_s = self._shoppers.most_late_s
+            self.shoppers.closed.set()
+        late_s = self.shoppers.most_late_s
         self.recorder.add(Probe("C1", late_s < 1, f"the client ran {late_s:.1f} s late, so give it more CPU"))
-        await settle(self.client, self.providers, self.recorder, SETTLING_S)
+        await settle(self.client, self.providers, self.recorder, SETTLING_S, self._scenario.balances)
         trouble = await self.cluster.await_ready(patience_s=20)
         self.recorder.add(Probe("D1", not trouble, f"at the end: {trouble}"))
         await self._collect(folder)
@@ -101,10 +104,10 @@ class Trial:
     async def _meddle(self) -> None:
         if self._scenario.meddling:
             dice = random.Random(f"{self._seed}/meddler")
-            await meddle(self.client, self._shoppers.recent, dice, self._shoppers.closed)
+            await meddle(self.client, self.shoppers.recent, dice, self.shoppers.closed)
 
     async def _collect(self, folder: Path) -> None:
-        customers = iter(self._shoppers.customers)
+        customers = iter(self.shoppers.customers)
 
         async def audit() -> None:
             for customer in customers:
@@ -119,14 +122,15 @@ class Trial:
         secrets = {"a payment token": "tok_", "a customer's token": "eyJhbGci"} | {
             key: self.cluster.info[key] for key in ("storefront_key", "operator_key", "token_key", "cluster_secret")
         }
-        for log in map(self.cluster.log, range(len(self.cluster.nodes))):
+        for log in (*map(self.cluster.log, range(len(self.cluster.nodes))), *self.cluster.folder.glob("logs/twin.log")):
             text = log.read_text(errors="replace")
             for name, secret in secrets.items():
                 self.recorder.add(Probe("D6", secret not in text, f"{log} holds {name}"))
 
 
-async def conduct(scenario: Scenario, folder: Path, port: int, seed: int) -> None:
-    cluster, broker = Cluster(folder / "cluster", port, scenario.nodes), Broker(folder / "kafka", port + BROKER_PORT)
+async def conduct(scenario: Scenario, folder: Path, port: int, seed: int, launcher: Path) -> None:
+    cluster = Cluster(folder / "cluster", port, scenario.nodes, launcher)
+    broker = Broker(folder / "kafka", port + BROKER_PORT)
     async with contextlib.AsyncExitStack() as stack:
         recorder = stack.enter_context(contextlib.closing(Recorder(folder)))
         options = scenario.options(cluster.archive)

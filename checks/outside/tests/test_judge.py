@@ -47,6 +47,8 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("P15", "claims", [read(1.9, "good", version=2, hold="held")]),
     ("P15", "claims", [read(5, "good", tracking_number="made up", **CONFIRMED)]),
     ("P15", "claims", [read(5, "bad", **REJECTED | {"reason": "payment_declined"})]),
+    ("P15", "claims", [read(1.3, "good", version=2, charge="unknown")]),
+    ("P6", "went back", [read(5, "good", **CONFIRMED | {"version": 10, "charge": "unknown"})]),
     ("P15", "denies", [read(3.25, "bad", **REJECTED)]),
     ("P15", "denies", [read(2.5, "good", **CONFIRMED | {"charge": "uncharged"})]),
     ("P16", "partly done", [entry("good", "release", 5, undone=[21])]),

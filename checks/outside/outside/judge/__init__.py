@@ -4,11 +4,11 @@
 """
 
 from ..record import Record
-from . import answers, effects, feed, outages, service
+from . import answers, effects, feed, holds, outages, service
 from .evidence import Evidence
 from .verdicts import Verdicts
 
-CHECKS = (*answers.CHECKS, *effects.CHECKS, *feed.CHECKS, *outages.CHECKS, *service.CHECKS)
+CHECKS = (*answers.CHECKS, *effects.CHECKS, *feed.CHECKS, *holds.CHECKS, *outages.CHECKS, *service.CHECKS)
 CONCLUSIONS = (*effects.CONCLUSIONS, *outages.CONCLUSIONS, *service.CONCLUSIONS)
 
 

@@ -38,27 +38,33 @@ def nothing_is_lost(evidence: Evidence, verdicts: Verdicts) -> None:
 
 def status_moves_forward(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
+        replayed = bool(evidence.forgotten_requests("replay", order))
         first_of_state: dict[View, Sighting] = {}
         first_of_version: dict[int, Sighting] = {}
         for later in order.sightings:
             for earlier in first_of_state.values():
                 if earlier.end < later.start:
-                    verdicts.expect("P6", _may_follow(earlier.view, later.view), "went back", earlier, later)
+                    verdicts.expect("P6", _may_follow(earlier.view, later.view, replayed), "went back", earlier, later)
             twin = first_of_version.setdefault(later.view.version, later)
             if twin is not later:
                 verdicts.expect("D2", twin.view == later.view, "two states under one version", twin, later)
             first_of_state.setdefault(later.view, later)
 
 
-def _may_follow(a: View, b: View) -> bool:
-    if b.version < a.version or CHARGES[b.charge] < CHARGES[a.charge]:
+def _charge_may_follow(a: str, b: str) -> bool:
+    """`unknown` claims nothing, and the states on either side of it are still compared with each other."""
+    return a != "charged" if b == "unknown" else a == "unknown" or CHARGES[a] <= CHARGES[b]
+
+
+def _may_follow(a: View, b: View, replay_forgotten: bool) -> bool:
+    if b.version < a.version or not _charge_may_follow(a.charge, b.charge):
         return False
     if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
         return False
     if a.status in FINAL:
         return (b.status, b.reason, b.replays) == (a.status, a.reason, a.replays)
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
-        return b.status != "pending" and b.replays > a.replays
+        return b.status != "pending" and (b.replays > a.replays or replay_forgotten)
     return b.status != "pending" or a.status == "pending"
 
 

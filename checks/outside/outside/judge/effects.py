@@ -5,11 +5,13 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from ..record import FINAL, Intent, Record, total
+from ..record import FINAL, Entry, Intent, Record, total
 from .evidence import UNDO, Evidence, Order, Sighting, group
+from .restores import forgotten
 from .verdicts import Verdicts
 
 REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
+ENDINGS = ("captured", "voided", "released", "unbooked", "cancel", "replay", *REJECTIONS.values())
 WITHOUT_EFFECT = ("refused", "throttled", "collapsed")
 
 
@@ -20,6 +22,7 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             if not effects:
                 continue
             replays = order.audited.replays if order.audited else 0
+            replays += len(evidence.forgotten_requests("replay", order))
             apart = all(max(a.until, evidence.asked("replay", order)) < b.entry.at for a, b in pairwise(effects))
             verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
@@ -31,24 +34,30 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
         keyed = (entry for entry in order.entries if entry.operation in (*UNDO, "capture"))
         for entries in group(keyed, lambda entry: (entry.operation, entry.key)).values():
             entries.sort(key=lambda entry: entry.received)
-            harmless = all(entry.result in WITHOUT_EFFECT for entry in entries[:-1])
+            harmless = all(_may_repeat(evidence, *pair) for pair in pairwise(entries))
             verdicts.expect("D4", harmless, "a key was sent again after a call that was not refused", *entries)
+
+
+def _may_repeat(evidence: Evidence, first: Entry, second: Entry) -> bool:
+    """A restored cluster can't learn of a forgotten call that had no effect."""
+    across = any(r.copied_at < first.received < r.restored_at < second.received for r in evidence.record.restores)
+    return first.result in WITHOUT_EFFECT or (across and not first.executed)
 
 
 def status_is_honest(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         for seen in order.sightings:
-            lies = list(_unfounded_claims(order, seen, evidence.slack_s))
+            lies = list(_unfounded_claims(evidence, order, seen))
             verdicts.expect("P15", not lies, "claims what no ledger shows", lies, seen, *order.entries)
-            lies = list(_false_denials(order, seen, evidence.slack_s))
+            lies = list(_false_denials(evidence, order, seen))
             stuck = seen.view.status == "stuck"
             verdicts.expect(
                 "P12" if stuck else "P15", not lies, "denies what a ledger shows", lies, seen, *order.entries
             )
 
 
-def _unfounded_claims(order: Order, seen: Sighting, slack_s: float) -> Iterator[str]:
-    view, by = seen.view, seen.end + slack_s
+def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Iterator[str]:
+    view, by = seen.view, seen.end + evidence.slack_s
     confirmed = view.status == "confirmed"
     claims = {
         "authorize": view.hold == "held" or view.step in ("stock", "shipping") or confirmed,
@@ -63,16 +72,25 @@ def _unfounded_claims(order: Order, seen: Sighting, slack_s: float) -> Iterator[
         yield "tracking_number"
     if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
         yield "rejected"
-    if view.charge != "uncharged" and not confirmed:
+    if view.charge == "unknown":
+        if not any(f.restarts_all and f.start < seen.end and order.sent < f.end for f in evidence.node_faults):
+            yield "charge unknown, with no restart of all nodes"
+    elif view.charge != "uncharged" and not confirmed:
         yield "charge"
+    for restore in evidence.record.restores:
+        stood = any(hold.until > restore.restored_at for hold in order.effects["authorize"])
+        if view.hold == "held" and restore.restored_at < seen.start and not stood:
+            yield "a hold that was voided before the restore"
 
 
-def _false_denials(order: Order, seen: Sighting, slack_s: float) -> Iterator[str]:
+def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator[str]:
+    slack_s = evidence.slack_s
     view, before = seen.view, seen.start - slack_s
     if view.charge == "uncharged" and any(e.operation == "capture" and e.received < before for e in order.entries):
         yield "charge"
     if view.hold == "none":
         replayed_since = order.audited and order.audited.replays > view.replays
+        replayed_since = replayed_since or any(c.end > seen.start for c in evidence.forgotten_requests("replay", order))
         at_rest = view.status in ("stuck", *FINAL) and not replayed_since
         for hold in order.effects["authorize"]:
             if hold.until > seen.end + slack_s and (at_rest or hold.entry.at < before):
@@ -146,5 +164,25 @@ def no_stock_is_lost(record: Record, verdicts: Verdicts) -> None:
         verdicts.expect("P20", whole, "sold and free units are not the stock", stock, sold[stock.sku])
 
 
-CHECKS = (nothing_happens_twice, status_is_honest, all_or_nothing, calls_are_as_ordered, sold_out_is_true)
+def restores_meet_every_ending(evidence: Evidence, verdicts: Verdicts) -> None:
+    for restore in evidence.record.restores:
+        endings = set()
+        for order in evidence.orders.values():
+            endings |= {entry.result for entry in order.entries if forgotten([restore], entry.at, entry.at)}
+            for verb in ("replay", "cancel"):
+                endings |= {
+                    verb for c in evidence.forgotten_requests(verb, order) if forgotten([restore], c.start, c.end)
+                }
+        for ending in ENDINGS:
+            verdicts.expect("C2", ending in endings, f"no order of the copy met '{ending}' before the restore", restore)
+
+
+CHECKS = (
+    restores_meet_every_ending,
+    nothing_happens_twice,
+    status_is_honest,
+    all_or_nothing,
+    calls_are_as_ordered,
+    sold_out_is_true,
+)
 CONCLUSIONS = (no_stock_is_lost,)

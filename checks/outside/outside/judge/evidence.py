@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple, TypeVar
 
 from ..record import Call, Entry, Fault, Intent, Record, View
+from .restores import forgotten
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -96,6 +97,11 @@ class Evidence:
         alone = min((call.start for call in self._requests.get((verb, order.id), [])), default=math.inf)
         return min(alone, self._first_replay_all) if verb == "replay" else alone
 
+    def forgotten_requests(self, verb: str, order: Order) -> list[Call]:
+        """The replays or cancellations of this order that a restore may have taken back."""
+        calls = self._requests.get((verb, order.id), [])
+        return [call for call in calls if forgotten(self.record.restores, call.start, call.end)]
+
     def _order(self, order: str) -> Order:
         return self.orders.get(order) or self.orders.setdefault(order, Order(order))
 
@@ -112,6 +118,12 @@ class Evidence:
 
 
 def _effects(entries: list[Entry], operation: str) -> list[Effect]:
-    undone = {seq: undo.at for undo in entries if undo.operation == UNDO.get(operation) for seq in undo.undone}
+    undos = [entry for entry in entries if entry.operation == UNDO.get(operation)]
     done = (entry for entry in entries if entry.executed and entry.operation == operation)
-    return [Effect(entry, undone.get(entry.seq, math.inf)) for entry in done]
+    return [Effect(entry, min((u.at for u in undos if _ends(u, entry)), default=math.inf)) for entry in done]
+
+
+def _ends(undo: Entry, effect: Entry) -> bool:
+    """The void of an expired hold finds nothing. That hold still counts as live until then, so the void is required."""
+    lapsed = undo.result == "nothing" and undo.contents.get("of") == effect.key and effect.expires <= undo.at
+    return lapsed or effect.seq in undo.undone

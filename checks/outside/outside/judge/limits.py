@@ -14,3 +14,5 @@ KEPT_SHARE = 1 / 20  # of its even share of the backlog limit, which a shard nev
 LENDING_S = 3  # for the last loans to arrive
 READY_LIMIT_S = 60  # from a node's start until /readyz
 MOVE_LIMIT_S = 60
+TWINS_LIMIT_S = 30  # for one of two processes with one number to stop, with time for the second to start
+EXPIRING_S = 3600  # a hold with more time left than this is not about to expire

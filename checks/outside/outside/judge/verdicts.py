@@ -45,7 +45,10 @@ PROMISES = {
     "D12": "No order fails twice in a planned move or a rolling restart",
     "D13": "While replicas move, 99% of accepts take under 250 ms",
     "D14": "The feed has every order's events, in order and true",
+    "D15": "Of two processes with one number, one stops and says why, and a lone one never does",
+    "D16": "Nothing is reserved or booked on an expired hold, and a replay authorizes again",
     "C1": "The check's own client kept up, so its times can be trusted",
+    "C2": "Between a copy and its restore, the copy's orders ended in every way",
 }
 STORIES_KEPT = 5
 

@@ -1,0 +1,40 @@
+"""The judge's view of holds that expire."""
+
+import unittest
+
+from outside.record import Entry, Fault, Record
+
+from .story import STUCK, entry, honest_record, read
+from .test_judge import judge
+
+
+def renewed_record(*more: Entry) -> Record:
+    """The first hold of `slow` expires. It gets its second after the replay, at 42."""
+    record = honest_record()
+    record.calls = [each for each in record.calls if (each.kind, each.order) != ("read", "slow")]
+    record.ledger += [entry("slow", "authorize", 11.5, expires=19.5), *more]
+    record.ledger.sort(key=lambda line: line.at)
+    return record
+
+
+class HoldsTest(unittest.TestCase):
+    def test_a_second_hold_needs_the_void_of_the_expired_one(self) -> None:
+        void = entry("slow", "void", 41.5, executed=False, result="nothing", contents={"of": "key-115"})
+        self.assertEqual({}, judge(renewed_record(void)).stories)
+        self.assertIn("P3", judge(renewed_record()).broken)
+        self.assertIn("P3", judge(renewed_record(void._replace(contents={"of": "another"}))).broken)
+
+    def test_work_on_an_expired_hold_is_caught(self) -> None:
+        record = honest_record()
+        record.ledger[0] = record.ledger[0]._replace(expires=2.15)
+        self.assertEqual(["book on an expired hold"], [s.splitlines()[0] for s in judge(record).stories["D16"]])
+
+    def test_a_false_expiry_is_caught(self) -> None:
+        record = honest_record()
+        record.calls.append(read(33, "slow", **STUCK | {"version": 5, "reason": "hold_expired"}))
+        self.assertIn("D16", judge(record).broken)
+
+    def test_a_short_hold_that_parks_a_healthy_order_is_caught(self) -> None:
+        record = honest_record()
+        record.faults.append(Fault("short holds", 10, 12, False))
+        self.assertTrue(judge(record).stories["D16"][0].startswith("stuck with healthy providers"))
