@@ -1,6 +1,8 @@
 package larkspur.archive;
 
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -56,6 +58,11 @@ public final class Archive {
         loop.execute(() -> restorer.visitFrom(0));
         status = () ->
                 new Status(labels.usable().isPresent(), archivist.archived(), writes.failures(), reads.failures());
+    }
+
+    /** Blocks, and returns the ids of the archives that any clusters have begun in the vault. */
+    public static List<String> idsIn(Vault vault) throws IOException {
+        return Labels.idsIn(vault);
     }
 
     public Status status() {

@@ -10,7 +10,10 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import larkspur.platform.PrivateFiles;
 
 /** A folder that all nodes share. It must exist: one that is missing is more likely unmounted than wanted. */
 public record FolderVault(Path root) implements Vault {
@@ -40,6 +43,24 @@ public record FolderVault(Path root) implements Vault {
         try (FileChannel file = FileChannel.open(root.resolve(name));
                 InputStream bytes = Channels.newInputStream(file.position(offset))) {
             return bytes.readNBytes(length);
+        }
+    }
+
+    @Override
+    public List<String> folders() throws IOException {
+        try (Stream<Path> entries = Files.list(root)) {
+            return entries.filter(Files::isDirectory)
+                    .map(entry -> entry.getFileName().toString())
+                    .toList();
+        }
+    }
+
+    /** Closes each archive's top folder to other users. That covers its files, which may be too many to visit at a start. */
+    public void makePrivate() throws IOException {
+        if (Files.isDirectory(root)) {
+            for (String id : Labels.idsIn(this)) {
+                PrivateFiles.restrict(root.resolve(id));
+            }
         }
     }
 

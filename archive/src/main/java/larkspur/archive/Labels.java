@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
 import larkspur.intake.v1.Chore;
@@ -52,6 +53,14 @@ final class Labels {
                             .formatted(vault, pathOf(id)));
         }
         return id;
+    }
+
+    /** A folder with an id for its name counts even if its label has been lost. */
+    static List<String> idsIn(Vault vault) throws IOException {
+        return vault.folders().stream()
+                .filter(name -> name.matches("[0-9a-f]{16}"))
+                .sorted()
+                .toList();
     }
 
     private void look() {

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -66,7 +68,7 @@ public final class S3Vault implements Vault {
                     put -> put.bucket(bucket).key(prefix + name).contentMD5(Md5Utils.md5AsBase64(bytes)),
                     RequestBody.fromBytes(bytes));
         } catch (SdkException e) {
-            throw new IOException("writing " + this + name + ": " + e.getMessage(), e);
+            throw failure("writing " + this + name, e);
         }
     }
 
@@ -83,8 +85,35 @@ public final class S3Vault implements Vault {
             if (e instanceof S3Exception answer && answer.statusCode() == RANGE_NOT_SATISFIABLE) {
                 return new byte[0];
             }
-            throw new IOException("reading " + this + name + ": " + e.getMessage(), e);
+            throw failure("reading " + this + name, e);
         }
+    }
+
+    @Override
+    public List<String> folders() throws IOException {
+        try {
+            return client
+                    .listObjectsV2Paginator(
+                            list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
+                    .commonPrefixes()
+                    .stream()
+                    .map(folder -> folder.prefix()
+                            .substring(prefix.length(), folder.prefix().length() - 1))
+                    .toList();
+        } catch (SdkException e) {
+            throw failure("listing " + this, e);
+        }
+    }
+
+    /** Of a store's refusal only the status and the code are kept, because its message may quote the request and its key. */
+    private static IOException failure(String action, SdkException e) {
+        if (e instanceof S3Exception refusal) {
+            String code = Objects.toString(refusal.awsErrorDetails().errorCode(), "");
+            return new IOException("%s: the store answered %d %s"
+                    .formatted(action, refusal.statusCode(), code.matches("[A-Za-z]{1,64}") ? code : "")
+                    .strip());
+        }
+        return new IOException(action + ": " + e.getMessage(), e);
     }
 
     @Override

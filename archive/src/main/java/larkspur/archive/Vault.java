@@ -2,6 +2,7 @@ package larkspur.archive;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 
 /** Where the archive's files are. A name is written once, and nothing is deleted. Calls block, and any thread may make them. */
 public interface Vault {
@@ -14,4 +15,7 @@ public interface Vault {
      * @throws NoSuchFileException if the vault answers that it has no such file
      */
     byte[] read(String name, int offset, int length) throws IOException;
+
+    /** The first parts of the files' names, each once. It throws if the place itself is missing. */
+    List<String> folders() throws IOException;
 }

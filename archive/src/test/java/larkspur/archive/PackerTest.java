@@ -184,6 +184,15 @@ class PackerTest {
         }
 
         @Override
+        public List<String> folders() {
+            return files.keySet().stream()
+                    .map(name -> name.substring(0, name.indexOf('/')))
+                    .distinct()
+                    .sorted()
+                    .toList();
+        }
+
+        @Override
         public byte[] read(String name, int offset, int length) throws IOException {
             touched.add(name);
             byte[] file = files.get(name);

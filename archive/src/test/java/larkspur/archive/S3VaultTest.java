@@ -68,7 +68,9 @@ class S3VaultTest {
 
         assertThatThrownBy(() -> vault.read("a/file", 0, 1))
                 .isNotInstanceOf(NoSuchFileException.class)
-                .hasMessageContainingAll("reading s3://orders/shop/a/file", code);
+                .hasMessageContainingAll("reading s3://orders/shop/a/file", code)
+                .hasMessageNotContaining("AKIA123")
+                .hasNoCause();
         assertThatThrownBy(() -> vault.put("a/file", FILE))
                 .hasMessageContainingAll("writing s3://orders/shop/a/file", code);
     }
@@ -90,7 +92,7 @@ class S3VaultTest {
                 exchange.sendResponseHeaders(200, -1);
                 return;
             }
-            byte[] body = "<Error><Code>%1$s</Code><Message>%1$s</Message></Error>"
+            byte[] body = "<Error><Code>%1$s</Code><Message>Signed with AKIA123</Message></Error>"
                     .formatted(refusal.code())
                     .getBytes(UTF_8);
             exchange.sendResponseHeaders(refusal.status(), body.length);

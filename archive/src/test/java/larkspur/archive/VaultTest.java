@@ -56,6 +56,7 @@ class VaultTest {
         new Random(1).nextBytes(bytes);
         vault.put("a/b/file", bytes);
 
+        assertThat(vault.folders()).containsExactly("a");
         assertThat(vault.read("a/b/file", 0, bytes.length)).isEqualTo(bytes);
         assertThat(vault.read("a/b/file", 70_000, 300)).isEqualTo(Arrays.copyOfRange(bytes, 70_000, 70_300));
         assertThat(vault.read("a/b/file", bytes.length - 2, 10)).hasSize(2);

@@ -25,11 +25,17 @@ record ClusterFile(
         URI shopUrl,
         @JsonProperty(required = true) List<Entry> nodes,
         List<Entry> simulators,
-        @JsonProperty(required = true) ClusterPlan settings) {
+        @JsonProperty(required = true) ClusterPlan settings,
+        @Nullable Boolean founded) {
     static final int FORMAT = 3;
 
     /** A process. Its {@code pid} is the one that {@code up} last saw. */
     record Entry(URI url, @Nullable Long pid, String dataDir, String log, List<String> command) {}
+
+    /** Whether the cluster has ever accepted orders. A file without {@code founded} shows that by the ids of its processes. */
+    boolean hasRun() {
+        return founded == null ? nodes.stream().anyMatch(node -> node.pid() != null) : founded;
+    }
 
     static Path in(Path dir) {
         return dir.resolve("cluster.json");

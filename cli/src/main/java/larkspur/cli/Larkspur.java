@@ -131,6 +131,10 @@ public final class Larkspur {
     }
 
     private int execute(ParseResult parsed) {
+        // Other users need the certificates that `certs` writes, and it gives each key its own mode.
+        if (!(parsed.asCommandLineList().getLast().getCommand() instanceof CertsCommand)) {
+            Umask.makeNewFilesPrivate();
+        }
         try {
             if (pidFile != null) {
                 PidFile.holdUntilExit(pidFile);

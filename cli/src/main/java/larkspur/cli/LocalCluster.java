@@ -24,6 +24,7 @@ final class LocalCluster {
     private final Path dir;
     private final Secrets secrets;
     private ClusterPlan plan;
+    private boolean founded;
     private @Nullable Trust trust;
 
     /** Keeps the secrets of the stored cluster, if there is one. */
@@ -31,6 +32,12 @@ final class LocalCluster {
         this.dir = dir.toAbsolutePath();
         this.plan = plan;
         secrets = stored.map(Secrets::of).orElseGet(Secrets::fresh);
+        founded = stored.filter(ClusterFile::hasRun).isPresent();
+    }
+
+    /** Whether it has ever accepted orders. A first start that failed does not count. */
+    boolean isFounded() {
+        return founded;
     }
 
     ClusterPlan plan() {
@@ -128,6 +135,7 @@ final class LocalCluster {
                 }
             }
             require(() -> readiness().obstacleToOrders(), startup);
+            founded = true;
             await(() -> readiness().nodeCatchingUp(), startup, CATCH_UP_PATIENCE)
                     .ifPresent(
                             url -> out.println(url + " is still catching up. Stop no other node until it is ready."));
@@ -241,7 +249,8 @@ final class LocalCluster {
                         plan.shopUrl(),
                         nodes().stream().map(Member::entry).toList(),
                         simulators().stream().map(Member::entry).toList(),
-                        plan)
+                        plan,
+                        founded)
                 .write(dir);
     }
 }

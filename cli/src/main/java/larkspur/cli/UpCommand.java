@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.node.ClusterSettings;
 import larkspur.pages.Pages;
+import larkspur.platform.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -35,6 +36,8 @@ final class UpCommand implements Callable<Integer> {
     private static final int DEFAULT_NODES = 3;
     private static final int DEFAULT_PORT = 8080;
     private static final String DRILL = "--drill-poison-customer";
+    /** What `up`, its processes and `load` write into the cluster's folder. */
+    private static final String OWN_NAMES = "data|logs|pids|histories|up\\.lock|cluster\\.json|secrets\\.properties";
 
     @Spec
     private CommandSpec spec;
@@ -115,6 +118,8 @@ final class UpCommand implements Callable<Integer> {
         try (var _ = PidFile.hold(dir.resolve("up.lock"))) {
             Optional<ClusterFile> stored = ClusterFile.read(dir);
             LocalCluster cluster = cluster(stored);
+            PrivateFiles.restrictContents(dir, OWN_NAMES);
+            LostData.refuse(dir, cluster);
             if (archive != null) {
                 Files.createDirectories(archive);
             }

@@ -10,8 +10,14 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Welcome;
@@ -26,7 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A node that joins. At each start it asks a member for its number, the settings and the map. It keeps the answer, encrypted, so
- * that it can also start when no member does.
+ * that it can also start when no member does. A founder only asks the others for their settings.
  */
 record Applicant(List<URI> members, Profile profile, Path dataDir, String secret) {
     private static final Logger LOG = LoggerFactory.getLogger(Applicant.class);
@@ -35,12 +41,13 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     private static final Duration DECIDING = Duration.ofSeconds(15);
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final int ROUNDS = 60;
+    /** Enough to find a running member at once, and few enough that a thousand founders can start together. */
+    private static final int MOST_ASKED_AT_ONCE = 8;
 
     /** Fails now if a new node's address or secret is wrong, and changes nothing in the cluster. */
     void knock(Trust trust) throws IOException, InterruptedException {
         if (stored().isEmpty()) {
-            // A member gives no seat to an applicant that names a number.
-            apply(trust, Application.newBuilder().setProfile(profile).setNode(-1), Optional.empty());
+            apply(trust, enquiry(), Optional.empty());
         }
     }
 
@@ -49,6 +56,29 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
         Application.Builder application = Application.newBuilder().setProfile(profile);
         stored.ifPresent(welcome -> application.setNode(welcome.getNode()));
         return apply(trust, application, stored);
+    }
+
+    /** The settings of the first to answer among a few members chosen at random. It changes nothing, here or in the cluster. */
+    Optional<ClusterSettings> runningSettings(Trust trust) throws InterruptedException {
+        List<URI> shuffled = new ArrayList<>(members);
+        Collections.shuffle(shuffled);
+        Application application = enquiry().build();
+        List<Callable<Welcome>> questions = shuffled.stream()
+                .limit(MOST_ASKED_AT_ONCE)
+                .<Callable<Welcome>>map(member -> () -> open(ask(trust.blockingClient(), member, application)
+                                .body())
+                        .orElseThrow())
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            return questions.isEmpty() ? Optional.empty() : Optional.of(settingsOf(threads.invokeAny(questions)));
+        } catch (ExecutionException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** A member gives no seat to an applicant that names a number. */
+    private Application.Builder enquiry() {
+        return Application.newBuilder().setProfile(profile).setNode(-1);
     }
 
     private Optional<Welcome> stored() throws IOException {

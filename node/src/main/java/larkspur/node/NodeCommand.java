@@ -1,17 +1,23 @@
 package larkspur.node;
 
+import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import larkspur.archive.Archive;
+import larkspur.archive.FolderVault;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
 import larkspur.node.v1.Welcome;
+import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -90,10 +96,14 @@ public final class NodeCommand implements Callable<Integer> {
         Optional<Archive.Setup> archive = checked(() -> archiveOptions.setup(dataDir));
         Feed.Setup feed = checked(feedOptions::setup);
         OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
+        DataFolder.makePrivate(dataDir);
+        if (archive.isPresent() && archive.get().vault() instanceof FolderVault folder) {
+            folder.makePrivate();
+        }
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings.profile()));
-            NodeProcess.claimDataDir(settings);
+            claimAsFounder(settings, security.members(), archive);
             NodeProcess.warmUp(dataDir, warmUp);
             NodeProcess.run(settings, security, News.getDefaultInstance(), archive, feed, diskLimitBytes);
         } else {
@@ -111,6 +121,28 @@ public final class NodeCommand implements Callable<Integer> {
             NodeProcess.run(settings, security, welcome.getMap(), archive, feed, diskLimitBytes);
         }
         return 0;
+    }
+
+    /** Ties the data folder to the cluster, unless the archive, the folder or the other founders speak against it. */
+    private void claimAsFounder(NodeSettings settings, Trust trust, Optional<Archive.Setup> archive)
+            throws IOException, InterruptedException {
+        List<URI> others = new ArrayList<>(settings.cluster().nodes());
+        others.remove(settings.id());
+        Applicant asker = new Applicant(others, settings.profile(), dataDir, clusterSecret);
+        if (archive.isPresent() && DataFolder.isEmpty(dataDir)) {
+            FoundingGuard.await(
+                    archive.get().vault(),
+                    () -> asker.runningSettings(trust).isPresent(),
+                    others.isEmpty() ? Duration.ZERO : FoundingGuard.PATIENCE.plus(warmUp));
+        }
+        NodeProcess.claimDataDir(settings);
+        Optional<String> refusal = new RegionsFile(dataDir)
+                .update(
+                        ProviderRegions.of(settings.cluster()),
+                        () -> asker.runningSettings(trust).map(ProviderRegions::of));
+        if (refusal.isPresent()) {
+            throw new ParameterException(spec.commandLine(), refusal.get());
+        }
     }
 
     /** A founder's options as settings, or a usage error that names the option at fault. */

@@ -87,6 +87,7 @@ final class NodeProcess {
                         settings.listen(), peer(settings.profile().getPeer()).getPort()),
                 settings.cluster().peers().stream().map(NodeProcess::peer).toList(),
                 settings.cluster().founding().fingerprint(),
+                ProviderRegions.of(settings.cluster()),
                 settings.clusterSecret(),
                 security.identity());
         Running running = loop.call(() -> start(

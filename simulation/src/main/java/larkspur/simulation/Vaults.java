@@ -5,6 +5,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -95,6 +96,15 @@ final class Vaults {
                 throw new AssertionError(name + " was written twice");
             }
             story.count("archive files written", 1);
+        }
+
+        @Override
+        public List<String> folders() throws IOException {
+            return folder().keySet().stream()
+                    .map(name -> name.substring(0, name.indexOf('/')))
+                    .distinct()
+                    .sorted()
+                    .toList();
         }
 
         @Override

@@ -222,6 +222,11 @@ class ArchiveTest {
         }
 
         @Override
+        public List<String> folders() throws IOException {
+            return vault.folders();
+        }
+
+        @Override
         public byte[] read(String name, int offset, int length) throws IOException {
             byte[] echo = written;
             written = null;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import larkspur.platform.Loop;
+import larkspur.platform.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -36,6 +37,10 @@ import org.rocksdb.WriteOptions;
 
 /** A store in RocksDB. A thread of its own encodes and writes the batches, so that the loop only reads. */
 final class RocksStore implements Store, AutoCloseable {
+    /** The files that RocksDB keeps in its folder. */
+    private static final String OWN_NAMES =
+            "\\d+\\.(log|sst)|(MANIFEST|OPTIONS)-\\d+|LOG(\\.old\\.\\d+)?|CURRENT|IDENTITY|LOCK";
+
     private static final long MIB = 1 << 20;
 
     private final Loop loop;
@@ -56,6 +61,7 @@ final class RocksStore implements Store, AutoCloseable {
         if (!directory.toFile().mkdirs() && !Files.isDirectory(directory)) {
             throw new IOException("it is not a folder, and can't be made one");
         }
+        PrivateFiles.restrictContents(directory, OWN_NAMES);
         cache = own(new LRUCache(512 * MIB));
         List<ColumnFamilyDescriptor> tables = new ArrayList<>();
         for (Table table : Table.values()) {

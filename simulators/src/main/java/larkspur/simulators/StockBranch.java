@@ -115,7 +115,7 @@ final class StockBranch implements Stockroom {
 
     private void endRound(Round round, List<Want> wants, HttpResponse answer) {
         if (answer.status() != 200 && !failing) {
-            LOG.warn("Refusing to reserve limited stock until its keeper answers: {}", answer.text());
+            LOG.warn("Refusing to reserve limited stock until its keeper answers: status {}", answer.status());
         }
         failing = answer.status() != 200;
         if (failing) {

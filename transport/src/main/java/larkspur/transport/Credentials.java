@@ -7,10 +7,12 @@ import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import larkspur.transport.v1.Hello;
 import larkspur.transport.v1.Proof;
+import org.jspecify.annotations.Nullable;
 
 /** Who a node is, and how it shows that it knows the cluster's secret without sending it. */
 final class Credentials {
@@ -20,12 +22,15 @@ final class Credentials {
     private final SecureRandom random = new SecureRandom();
     private final Hello identity;
     private final Mac mac;
+    private final @Nullable Terms terms;
 
-    Credentials(int self, String fingerprint, String secret) {
+    Credentials(int self, String fingerprint, @Nullable Terms terms, String secret) {
+        this.terms = terms;
         identity = Hello.newBuilder()
                 .setNode(self)
                 .setIncarnation(random.nextLong())
                 .setFingerprint(fingerprint)
+                .setTerms(terms == null ? "" : terms.text())
                 .build();
         try {
             mac = Mac.getInstance(ALGORITHM);
@@ -45,6 +50,12 @@ final class Credentials {
         if (!other.getFingerprint().equals(identity.getFingerprint())) {
             throw new ProtocolException("its cluster fingerprint is \"%s\", and this node's \"%s\""
                     .formatted(other.getFingerprint().replaceAll("\\p{C}", "?"), identity.getFingerprint()));
+        }
+        if (terms != null && !other.getTerms().isEmpty()) {
+            Optional<String> objection = terms.objectionTo(other.getTerms());
+            if (objection.isPresent()) {
+                throw new ProtocolException(objection.get());
+            }
         }
     }
 

@@ -43,11 +43,24 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private IntConsumer unreachable = _ -> {};
     private long beats;
 
+    /** For nodes that have no {@link Terms} to compare. */
+    public PeerNetwork(
+            NettyLoop loop,
+            int self,
+            InetSocketAddress listenOn,
+            List<InetSocketAddress> nodes,
+            String fingerprint,
+            String secret,
+            @Nullable Identity identity) {
+        this(loop, self, listenOn, nodes, fingerprint, null, secret, identity);
+    }
+
     /**
      * Listens from any thread, and returns once the port is bound.
      *
      * @param nodes the first nodes' peer addresses, by number; a host name is looked up again for each connection
      * @param fingerprint what all nodes must agree on; it is shown in the log when they don't
+     * @param terms what else it compares with each peer, or null for nothing
      * @param identity null for plain text
      * @throws java.io.UncheckedIOException if the port can't be bound
      */
@@ -57,12 +70,13 @@ public final class PeerNetwork implements Network, AutoCloseable {
             InetSocketAddress listenOn,
             List<InetSocketAddress> nodes,
             String fingerprint,
+            @Nullable Terms terms,
             String secret,
             @Nullable Identity identity) {
         this.identity = identity;
         this.loop = loop;
         this.self = self;
-        this.credentials = new Credentials(self, fingerprint, secret);
+        this.credentials = new Credentials(self, fingerprint, terms, secret);
         this.listed = List.copyOf(nodes);
         this.listener = Sockets.listen(loop, listenOn, this::accept);
         loop.execute(this::beat);

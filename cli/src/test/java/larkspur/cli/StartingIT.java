@@ -1,0 +1,158 @@
+package larkspur.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import larkspur.cli.Storefront.Basket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What a start refuses, and what it lets other users of the machine read. */
+class StartingIT {
+    @TempDir
+    Path dir;
+
+    @Test
+    void oneEmptyFolderRejoinsButAllOfThemFoundNothing() throws Exception {
+        Path archive = dir.resolve("archive");
+        try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=3", "--archive=" + archive)) {
+            JsonNode order = cluster.storefront(0).place("alice", Basket.PLAIN);
+            await().atMost(Run.PATIENCE).until(() -> archive.toFile().list().length > 0);
+
+            cluster.kill(0);
+            Disks.delete(data(cluster, 0));
+            cluster.run("up").succeeded();
+            cluster.storefront(0).awaitField(order, "charge", "charged");
+
+            cluster.run("down").succeeded();
+            Path backup = Files.move(cluster.dir().resolve("data"), dir.resolve("backup"));
+            cluster.run("up").failedWith("cluster.json", "backup", "another --dir");
+            Run.larkspur(
+                            "up",
+                            "--dir=" + dir.resolve("other"),
+                            "--port=" + cluster.url(0).getPort(),
+                            "--archive=" + archive)
+                    .failedWith("archive of an existing cluster", "empty folder");
+            // With no other founder to wait for, the refusal comes at once.
+            Run.of(node(cluster, 0, option -> option.replaceAll("(--nodes=[^,]*).*", "$1")), "")
+                    .failedWith("Refusing to found a new cluster", archive.toString());
+
+            // None of them has left anything in the backup's way.
+            Files.move(backup, cluster.dir().resolve("data"));
+            cluster.run("up").succeeded();
+            cluster.storefront(0).awaitField(order, "charge", "charged");
+        }
+    }
+
+    @Test
+    void aNodeWithOtherRegionsIsRefusedButOneWithANewAddressIsNot() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=3")) {
+            UnaryOperator<String> twoRegions = option -> option.replaceAll("--payment-url=(.*)", "$0,$1");
+            cluster.kill(0);
+            // By its own folder, and then, as on a folder of 0.1.0, by its peers.
+            requireRefusal(cluster, twoRegions, "those in " + data(cluster, 0));
+            Files.delete(data(cluster, 0).resolve("regions"));
+            requireRefusal(cluster, twoRegions, "running founders");
+
+            start(cluster, 0, option -> option.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"));
+            cluster.awaitReady(0);
+
+            // With nothing stored and nobody to ask it starts, but its peers don't connect to it.
+            cluster.run("down").succeeded();
+            Files.delete(data(cluster, 0).resolve("regions"));
+            start(cluster, 0, twoRegions);
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/healthz")));
+            cluster.startByHand(1);
+            cluster.startByHand(2);
+            Path log = Path.of(cluster.node(1).path("log").asString());
+            await().atMost(Run.PATIENCE)
+                    .until(() -> Files.readString(log).contains("regions in --payment-url is 1 here and 2 there"));
+            assertThat(Api.isOk(cluster.url(0).resolve("/readyz"))).isFalse();
+        }
+    }
+
+    @Test
+    void newFilesArePrivateUnderAnyUmaskAndOldOnesAreMadeSo() throws Exception {
+        Path archive = dir.resolve("archive");
+        try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=3", "--archive=" + archive)) {
+            ProcessBuilder load = Run.command("load", "--dir=" + cluster.dir(), "--rate=10", "--duration=1s");
+            Run.of(withOpenUmask(load), "").succeeded();
+            await().atMost(Run.PATIENCE).until(() -> archive.toFile().list().length > 0);
+            cluster.run("down").succeeded();
+            assertThat(openToOthers(dir)).isEmpty();
+
+            Run.of(new ProcessBuilder("chmod", "-R", "go+rX", cluster.dir().toString(), archive.toString()), "")
+                    .succeeded();
+            Process byHand = withOpenUmask(node(cluster, 0, option -> option))
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/healthz")));
+            byHand.destroyForcibly().waitFor();
+            assertThat(openToOthers(data(cluster, 0))).isEmpty();
+            assertThat(openToOthers(archive)).noneMatch(path -> archive.equals(path.getParent()));
+
+            cluster.run("up").succeeded();
+            cluster.run("down").succeeded();
+            assertThat(openToOthers(cluster.dir())).isEmpty();
+        }
+    }
+
+    /** Doesn't wait for ever for a node that starts after all. */
+    private static void requireRefusal(TestCluster cluster, UnaryOperator<String> edit, String words) throws Exception {
+        Process process = start(cluster, 0, edit);
+        await().atMost(Run.PATIENCE)
+                .until(() -> !process.isAlive() || Api.isOk(cluster.url(0).resolve("/healthz")));
+        assertThat(process.isAlive()).as("the node runs").isFalse();
+        assertThat(process.exitValue()).isEqualTo(2);
+        assertThat(Path.of(cluster.node(0).path("log").asString())).content().contains(words, "--payment-url");
+    }
+
+    private static Process start(TestCluster cluster, int id, UnaryOperator<String> edit) throws IOException {
+        return node(cluster, id, edit)
+                .redirectErrorStream(true)
+                .redirectOutput(Path.of(cluster.node(id).path("log").asString()).toFile())
+                .start();
+    }
+
+    /** A node's command, with each of its words edited. */
+    private static ProcessBuilder node(TestCluster cluster, int id, UnaryOperator<String> edit) {
+        return Run.command(cluster.node(id)
+                .path("command")
+                .valueStream()
+                .skip(1)
+                .map(JsonNode::asString)
+                .map(edit)
+                .toArray(String[]::new));
+    }
+
+    private static ProcessBuilder withOpenUmask(ProcessBuilder builder) {
+        List<String> command = new ArrayList<>(List.of("sh", "-c", "umask 0 && exec \"$@\"", "sh"));
+        command.addAll(builder.command());
+        return builder.command(command);
+    }
+
+    private static Path data(TestCluster cluster, int id) {
+        return Path.of(cluster.node(id).path("data_dir").asString());
+    }
+
+    private static List<Path> openToOthers(Path folder) throws IOException {
+        List<Path> open = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(folder)) {
+            for (Path path : paths.toList()) {
+                if (Files.getPosixFilePermissions(path).stream()
+                        .anyMatch(right -> !right.name().startsWith("OWNER"))) {
+                    open.add(path);
+                }
+            }
+        }
+        return open;
+    }
+}
