@@ -15,6 +15,7 @@ import larkspur.verify.evidence.Outcome;
 import larkspur.verify.evidence.Requests;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
+import larkspur.verify.evidence.Step;
 import larkspur.verify.evidence.Walk;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ final class ApiRules {
     private static final Set<String> STATUSES =
             Set.of("pending", "stuck", "replaying", "confirmed", "rejected", "cancelled");
     private static final Set<String> HOLDS = Set.of("none", "unknown", "held");
-    private static final Set<String> CHARGES = Set.of("uncharged", "charging", "charged", "failed");
+    private static final Set<String> CHARGES = Set.of("unknown", "uncharged", "charging", "charged", "failed");
     private static final Set<String> WAITS =
             Set.of("", "payment_unavailable", "warehouse_unavailable", "processing_error");
     private static final Set<String> REJECTIONS = Set.of("payment_declined", "out_of_stock", "undeliverable");
@@ -104,13 +105,14 @@ final class ApiRules {
         if (sighting.isFinal() != seen.getStep().equals("done")) {
             return "the step must be done if the order is final, and only then";
         }
-        if (sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
+        if (sighting.knowsCharge()
+                && sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
             return "an order must leave uncharged if it is confirmed, and only then";
         }
         if (sighting.is("confirmed") && seen.getTrackingNumber().isEmpty()) {
             return "it is confirmed without a tracking number";
         }
-        if (!(sighting.is("rejected") ? REJECTIONS : WAITS).contains(seen.getReason())
+        if (!reasonFits(sighting)
                 || (seen.getCharge().equals("charged") && !seen.getReason().isEmpty())) {
             return "its reason doesn't fit its status";
         }
@@ -119,6 +121,14 @@ final class ApiRules {
                     + Requests.total(origin.request().getContents());
         }
         return null;
+    }
+
+    private static boolean reasonFits(Sighting sighting) {
+        if (sighting.blamesExpiredHold()) {
+            return sighting.is("stuck") && sighting.isPast(Step.PAYMENT);
+        }
+        return (sighting.is("rejected") ? REJECTIONS : WAITS)
+                .contains(sighting.order().getReason());
     }
 
     private static List<String> differences(SeenOrder one, SeenOrder other) {

@@ -57,10 +57,14 @@ final class Forward {
         if (PROGRESS.compare(to, from) < 0) {
             return "(replays, step, attempt) went back";
         }
+        if (to.stepsDone() < from.stepsDone()) {
+            return "a replay took its step back";
+        }
         if (to.is("pending") && !from.is("pending")) {
             return "it became pending again";
         }
-        if (!is.getCharge().equals(was.getCharge())
+        if (from.knowsCharge()
+                && !is.getCharge().equals(was.getCharge())
                 && (was.getCharge().equals("charged") || is.getCharge().equals("uncharged"))) {
             return "its charge went back";
         }

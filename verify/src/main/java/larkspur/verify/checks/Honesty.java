@@ -44,12 +44,15 @@ final class Honesty {
         if (end != null && isBehind(order, end)) {
             findings.flag(P15, order, "the ledgers are done with it, but it still shows " + Words.of(end.order()));
         }
+        if (end != null && end.is("stuck") && !end.knowsCharge()) {
+            findings.flag(P12, order, "it ended stuck without knowing its charge: " + Words.of(end.order()));
+        }
     }
 
     /** What the sighting denies, although the ledger has it. */
     private static @Nullable String denied(OrderEvidence order, Sighting sighting, Terms terms) {
         SeenOrder seen = sighting.order();
-        if (sighting.is("stuck") && !seen.getCharge().equals("uncharged")) {
+        if (sighting.is("stuck") && sighting.knowsCharge() && !seen.getCharge().equals("uncharged")) {
             return "a stuck order must be uncharged";
         }
         for (Call call : order.calls()) {
@@ -106,6 +109,10 @@ final class Honesty {
                 return "the result " + step.refusal;
             }
         }
+        if (sighting.blamesExpiredHold()
+                && order.effects(Step.PAYMENT).stream().noneMatch(hold -> mayBeEnding(hold, sighting, terms))) {
+            return "a hold near its end";
+        }
         if (seen.getCharge().equals("charged") && !hasExecuted(byThen, "capture")) {
             return "its capture";
         }
@@ -120,6 +127,13 @@ final class Honesty {
             return "the tracking number " + seen.getTrackingNumber();
         }
         return null;
+    }
+
+    /** The pipeline chooses how early it gives a hold up, but no reading of "about to expire" covers its first quarter. */
+    private static boolean mayBeEnding(Effect hold, Sighting sighting, Terms terms) {
+        long expires = hold.made().getExpiresMicros();
+        long aged = expires == 0 ? Long.MAX_VALUE : hold.fromMicros() + (expires - hold.fromMicros()) / 4;
+        return !terms.before(sighting.answeredMicros(), Math.min(aged, hold.untilMicros()));
     }
 
     private static boolean isBehind(OrderEvidence order, Sighting end) {

@@ -34,7 +34,16 @@ public record Sighting(SeenOrder order, Exchange via) {
     public boolean isAtRest() {
         return is("confirmed")
                 ? order.getCharge().equals("charged") || order.getCharge().equals("failed")
-                : isFinal() && order.getHold().equals("none");
+                : isFinal() && order.getHold().equals("none") && knowsCharge();
+    }
+
+    /** False from a restart of the whole shard until the order has been checked with the providers. */
+    public boolean knowsCharge() {
+        return !order.getCharge().equals("unknown");
+    }
+
+    public boolean blamesExpiredHold() {
+        return order.getReason().equals("hold_expired");
     }
 
     /** How many steps it has behind it; -1 for a step that the API doesn't have. */

@@ -26,7 +26,9 @@ final class Patience {
     boolean lastsFor(Sighting sighting) {
         long now = System.nanoTime();
         return now - deadlineNanos < 0
-                && (!sighting.is("stuck") || (!allowStuck && now - lastUnstuckNanos < QUIET.toNanos()));
+                && (!sighting.is("stuck")
+                        || !sighting.knowsCharge()
+                        || (!allowStuck && now - lastUnstuckNanos < QUIET.toNanos()));
     }
 
     void saw(Sighting before, Sighting after) {
