@@ -1,6 +1,18 @@
-# Sourced by bench/sale and bench/overload/run: starts a local cluster in $dir, whose nodes are $pids, and removes it on exit.
+# Sourced by bench/sale and bench/overload/run: starts a local cluster in $dir, whose nodes are $pids, and stops it on exit.
+# The folder is removed unless the script failed: its histories, ledgers and logs are then the only evidence.
 dir=$(mktemp -d)
-trap './larkspur down --dir "$dir" >/dev/null; rm -rf "$dir"' EXIT
+clear_up() {
+  local status=$?
+  ./larkspur down --dir "$dir" >/dev/null || status=$?
+  if ((status == 0)); then
+    rm -rf "$dir"
+  else
+    echo "The evidence is in $dir. To look at the cluster again: ./larkspur up --dir $dir" >&2
+  fi
+}
+trap clear_up EXIT
+trap 'exit 130' INT
+trap 'exit 143' TERM
 
 ./larkspur up --dir "$dir" --nodes "${NODES:-3}" --port "${PORT:-8080}" ${TLS:+--tls} >/dev/null
 mapfile -t pids < <(jq '.nodes[].pid' "$dir/cluster.json")

@@ -108,7 +108,8 @@ public final class Load {
                 lanes.add(Lane.open(customers, target));
             }
             RunClock clock = new RunClock();
-            try (HistoryWriter history = new HistoryWriter(target.historyDir(), header(clock))) {
+            try (HistoryWriter history = new HistoryWriter(target.historyDir(), header(clock));
+                    var _ = new ClockProbe(target, options.part(), clock, history::add)) {
                 return report.apply(
                         new Sale(target, options, workload, schedule, seed, control, lanes, clock, history, stop)
                                 .run(progress));

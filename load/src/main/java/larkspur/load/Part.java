@@ -1,7 +1,9 @@
 package larkspur.load;
 
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import larkspur.platform.Buckets;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
@@ -35,6 +37,13 @@ public record Part(int number, int of) {
     /** One past its last. */
     public int endBucket() {
         return Math.ceilDiv(number * Buckets.COUNT, of);
+    }
+
+    /** Those of a provider's regions that serve these customers, in their order. */
+    public List<Integer> regions(int count) {
+        return IntStream.rangeClosed(Buckets.shardOf(firstBucket(), count), Buckets.shardOf(endBucket() - 1, count))
+                .boxed()
+                .toList();
     }
 
     @Override

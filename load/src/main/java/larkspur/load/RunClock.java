@@ -3,15 +3,15 @@ package larkspur.load;
 import larkspur.load.history.Micros;
 
 /** The wall clock, read once and then advanced monotonically, so that a stepped clock can't reorder a history. */
-final class RunClock {
+public final class RunClock {
     private final long anchorMicros = Micros.now();
     private final long anchorNanos = System.nanoTime();
 
-    long micros() {
+    public long micros() {
         return micros(System.nanoTime());
     }
 
-    long micros(long nanoTime) {
+    public long micros(long nanoTime) {
         return anchorMicros + (nanoTime - anchorNanos) / 1_000;
     }
 }

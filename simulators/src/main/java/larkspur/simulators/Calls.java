@@ -26,6 +26,8 @@ final class Calls {
                 .setResult(line.result().toString())
                 .setReceivedMicros(micros(line.receivedAt()))
                 .setExecutedMicros(micros(line.executedAt()))
+                .setReceivedStepMicros(line.receivedStepMicros())
+                .setExecutedStepMicros(line.executedStepMicros())
                 .setAnsweredMicros(micros(line.answeredAt()))
                 .setStatus(requireNonNullElse(line.status(), 0))
                 .setExpiresMicros(micros(line.expiresAt()))
@@ -94,7 +96,9 @@ final class Calls {
                 Micros.toInstant(call.getReceivedMicros()),
                 Micros.toInstant(call.getExecutedMicros()),
                 time(call.getAnsweredMicros()),
-                contents(call));
+                contents(call),
+                call.getReceivedStepMicros(),
+                call.getExecutedStepMicros());
     }
 
     private static Contents contents(Call call) {

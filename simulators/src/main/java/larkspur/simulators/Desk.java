@@ -2,8 +2,6 @@ package larkspur.simulators;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
 import larkspur.simulators.Keys.Claim;
+import larkspur.simulators.SteadyClock.Reading;
 import larkspur.simulators.Stockroom.Availability;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpResponse;
@@ -30,7 +29,7 @@ final class Desk {
     private static final Duration LATE_AT_THE_LATEST = Duration.ofSeconds(30);
     private static final double LONGEST_LATENESS_S = 2;
 
-    private record Call(Request request, Exchange exchange, Instant receivedAt, Conditions.Fate fate) {
+    private record Call(Request request, Exchange exchange, Reading received, Conditions.Fate fate) {
         boolean suffers(Fault fault) {
             return fate.fault() == fault;
         }
@@ -38,7 +37,7 @@ final class Desk {
 
     private final Loop loop;
     private final Alarms alarms;
-    private final InstantSource clock;
+    private final SteadyClock clock;
     private final RandomGenerator random;
     private final Books books;
     private final Conditions conditions;
@@ -55,7 +54,7 @@ final class Desk {
 
     Desk(
             Loop loop,
-            InstantSource clock,
+            SteadyClock clock,
             RandomGenerator random,
             Books books,
             Conditions conditions,
@@ -107,18 +106,18 @@ final class Desk {
         Conditions.Fate fate = collapsed
                 ? Conditions.Fate.NONE
                 : conditions.drawFate(request.operation(), () -> tagsOfOrder(request.contents()));
-        Call call = new Call(request, exchange, now(), fate);
+        Call call = new Call(request, exchange, clock.read(), fate);
         Result rejection = collapsed ? Result.COLLAPSED : rejection(call);
         if (rejection != null) {
-            record(call, null, Outcome.of(rejection), call.receivedAt, fate.delay());
+            record(call, null, Outcome.of(rejection), call.received, fate.delay());
             return;
         }
         Duration latency = fate.delay().plus(conditions.settings.drawLatency(request.operation(), random));
-        switch (request.key() == null ? null : keys.claim(request.key(), request.fingerprint(), call.receivedAt)) {
+        switch (request.key() == null ? null : keys.claim(request.key(), request.fingerprint(), call.received.wall())) {
             case null -> start(call, null, latency);
             case Claim claim -> start(call, claim, latency);
             case Keys.Decided(Outcome known) ->
-                record(call, null, known, call.receivedAt, known.replayed() ? latency : fate.delay());
+                record(call, null, known, call.received, known.replayed() ? latency : fate.delay());
         }
     }
 
@@ -138,8 +137,8 @@ final class Desk {
             if (listed) {
                 undecided.remove(contents.order());
             }
-            Instant now = now();
-            record(call, claim, execute(call, claim, stock, now), now, latency);
+            Reading now = clock.read();
+            record(call, claim, execute(call, claim, stock, now.wall()), now, latency);
         };
         Runnable execute = call.request.operation() == Operation.RESERVE
                 ? () -> stockroom.check(contents.units(), decide)
@@ -173,7 +172,7 @@ final class Desk {
                 ? effects.execute(call.request, stock == Availability.IN_STOCK, now)
                 : Outcome.of(Result.ERROR);
         if (claim != null) {
-            claim.save(heard(call, outcome), outcome.made(), call.receivedAt);
+            claim.save(heard(call, outcome), outcome.made(), call.received.wall());
         }
         return outcome;
     }
@@ -185,10 +184,11 @@ final class Desk {
     }
 
     /** Writes the call's line, and answers once that is safe and the latency has passed. */
-    private void record(Call call, @Nullable Claim claim, Outcome outcome, Instant now, Duration latency) {
+    private void record(Call call, @Nullable Claim claim, Outcome outcome, Reading decided, Duration latency) {
         Request request = call.request;
         HttpResponse answer = answer(call, heard(call, outcome));
-        Instant due = call.receivedAt.plus(latency);
+        Instant now = decided.wall();
+        Instant due = call.received.wall().plus(latency);
         Instant answerAt = due.isAfter(now) ? due : now;
         books.append(new LedgerLine(
                 LedgerLine.VERSION,
@@ -204,10 +204,12 @@ final class Desk {
                 outcome.replayed(),
                 call.fate.fault(),
                 answer == null ? null : answer.status(),
-                call.receivedAt,
+                call.received.wall(),
                 now,
                 answer == null ? null : answerAt,
-                request.contents()));
+                request.contents(),
+                call.received.stepMicros(),
+                decided.stepMicros()));
         long answerNanos = loop.nanoTime() + Duration.between(now, answerAt).toNanos();
         books.afterWritten(() -> alarms.at(answerNanos, () -> finish(call, claim, answer, answerNanos)));
     }
@@ -245,9 +247,5 @@ final class Desk {
             tags.addAll(undecided.getOrDefault(contents.order(), contents).tags());
         }
         return tags;
-    }
-
-    private Instant now() {
-        return clock.instant().truncatedTo(ChronoUnit.MICROS);
     }
 }

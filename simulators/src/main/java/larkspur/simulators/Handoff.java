@@ -5,11 +5,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.platform.Loop;
+import larkspur.platform.Ticker;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import larkspur.transport.NettyLoop;
 
 /**
  * Gives HTTP, parsing and a simulator's logic a core each, since one can't carry a sale. The chunks of a streamed answer are
@@ -19,13 +21,15 @@ final class Handoff implements HttpHandler {
     private static final int MOST_WAITING = 50_000;
 
     private final Simulator simulator;
+    private final Ticker ticker;
     private final Lane toParser;
     private final Lane toLogic;
     private final Lane toSockets;
     private final AtomicInteger waiting = new AtomicInteger();
 
-    Handoff(Loop sockets, Loop parser, Loop logic, Simulator simulator) {
+    Handoff(NettyLoop sockets, Loop parser, Loop logic, Simulator simulator) {
         this.simulator = simulator;
+        this.ticker = sockets.ticker();
         this.toParser = new Lane(sockets, parser);
         this.toLogic = new Lane(parser, logic);
         this.toSockets = new Lane(logic, sockets);
@@ -33,6 +37,13 @@ final class Handoff implements HttpHandler {
 
     @Override
     public void handle(Exchange exchange) {
+        // The round trip is the error of the caller's measurement, so this answer waits for no queue and no other
+        // packet.
+        if (exchange.request().path().equals(Simulator.CLOCK)) {
+            simulator.tellTime(exchange);
+            ticker.hurry();
+            return;
+        }
         if (waiting.get() >= MOST_WAITING) {
             exchange.respond(Answers.OVERLOADED);
             return;

@@ -1,5 +1,6 @@
 package larkspur.simulators;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.List;
@@ -23,7 +24,9 @@ record LedgerLine(
         Instant receivedAt,
         Instant executedAt,
         @JsonInclude @Nullable Instant answeredAt,
-        Contents contents) {
+        Contents contents,
+        @JsonIgnore long receivedStepMicros,
+        @JsonIgnore long executedStepMicros) {
     static final int VERSION = 1;
 
     /** A line of the stock ledger. */

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -82,6 +83,7 @@ public final class SimulateCommand implements Callable<Integer> {
                     dataDir,
                     new InetSocketAddress(listen, port),
                     tlsDir == null ? null : new Identity(tlsDir),
+                    InstantSource.system(),
                     seed == null ? new SplittableRandom() : new SplittableRandom(seed));
         } catch (IOException failure) {
             spec.commandLine().getErr().println(failure.getMessage());

@@ -24,6 +24,7 @@ public final class Simulator implements HttpHandler {
     /** Those under this are one region's. */
     static final String OWN = "/sim/own/";
 
+    static final String CLOCK = OWN + "clock";
     static final String KEPT_STOCK = "/sim/peer/stock/";
     static final String CATCH_UP = "/sim/peer/catch-up";
     static final String ROUND = "/sim/peer/round";
@@ -33,6 +34,7 @@ public final class Simulator implements HttpHandler {
     private final Regions regions;
     private final Peers peers;
     private final Desk desk;
+    private final SteadyClock steadyClock;
     private final Map<String, Operation> operations = new HashMap<>();
     private final Map<String, Consumer<Exchange>> routes = new HashMap<>();
     /** By the path that the SKU follows. */
@@ -67,7 +69,9 @@ public final class Simulator implements HttpHandler {
         Stockroom stockroom = regions.own() == Regions.KEEPER
                 ? new StockKeeper(books, regions)
                 : new StockBranch(loop, books, peers, regions.own());
-        desk = new Desk(loop, clock, random, books, conditions, keys, capacity, stockroom);
+        steadyClock = new SteadyClock(clock, loop);
+        routes.put(CLOCK, steadyClock::serve);
+        desk = new Desk(loop, steadyClock, random, books, conditions, keys, capacity, stockroom);
         for (Operation operation : provider.operations()) {
             operations.put("/v1/" + operation, operation);
             routes.put("/v1/" + operation, exchange -> probe(operation, exchange));
@@ -131,6 +135,11 @@ public final class Simulator implements HttpHandler {
         } catch (BadInput bad) {
             return () -> desk.turnAway(bad, exchange);
         }
+    }
+
+    /** Any thread may call it. */
+    void tellTime(Exchange exchange) {
+        steadyClock.serve(exchange);
     }
 
     private void probe(Operation operation, Exchange exchange) {

@@ -41,6 +41,7 @@ public final class SimulatorServer implements AutoCloseable {
             Path dataDir,
             InetSocketAddress address,
             @Nullable Identity identity,
+            InstantSource clock,
             RandomGenerator random)
             throws IOException {
         NettyLoop sockets = new NettyLoop("http", FLUSH_GAP);
@@ -59,7 +60,7 @@ public final class SimulatorServer implements AutoCloseable {
                             .toList(),
                     store,
                     logic,
-                    InstantSource.system(),
+                    clock,
                     random);
             HttpServer http = HttpServer.start(
                     sockets, address, identity, MOST_BODY_BYTES, new Handoff(sockets, parser, logic, simulator));

@@ -15,6 +15,7 @@ import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -95,7 +96,14 @@ class ProcessTest {
     }
 
     private static SimulatorServer serve(Path dataDir, InetSocketAddress address) throws IOException {
-        return SimulatorServer.start(Provider.PAYMENT, Regions.ALONE, dataDir, address, null, new SplittableRandom(1));
+        return SimulatorServer.start(
+                Provider.PAYMENT,
+                Regions.ALONE,
+                dataDir,
+                address,
+                null,
+                InstantSource.system(),
+                new SplittableRandom(1));
     }
 
     private void start() throws IOException {

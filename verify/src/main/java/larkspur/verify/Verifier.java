@@ -22,7 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Checks a cluster's recorded histories against the cluster and the ledgers. It only reads.
  *
  * @param patience how long orders, captures and undos may take to come to rest
- * @param clockError how far the clocks of loads, nodes, simulators and this machine may be apart
+ * @param clockError what is allowed between two times, beyond the measured offsets of their clocks
  * @param allowStuck whether an order may still be stuck at the end
  * @param retryBudget the cluster's, or null to leave P11 unjudged
  */
@@ -31,7 +31,7 @@ public record Verifier(
         Duration clockError,
         boolean allowStuck,
         @Nullable Duration retryBudget) {
-    /** The wait outlasts the longest back-off, and the clock error suits one machine. */
+    /** The wait outlasts the longest back-off, and the clock error covers drift between two measurements. */
     public static final Verifier DEFAULT = new Verifier(Duration.ofMinutes(2), Duration.ofMillis(1), false, null);
 
     /**
@@ -64,7 +64,7 @@ public record Verifier(
                             .map(history -> history.folder().getFileName().toString())
                             .collect(Collectors.toSet()),
                     histories.stream().map(history -> history.run().getSeed()).collect(Collectors.toSet()),
-                    notes(histories, gatherer.untraced()),
+                    notes(histories, gatherer),
                     tally);
         }
     }
@@ -96,11 +96,11 @@ public record Verifier(
                 && backlog.path("unanswered_shards").isEmpty()
                 && histories.stream().allMatch(Verifier::spreadsEvenly);
         List<Long> replays = histories.stream()
-                .flatMap(history -> history.events().stream())
-                .filter(event -> event.getKind() == Event.Kind.REPLAY
-                        && event.getHttpStatus() == 202
-                        && event.getBody().matches("\\s*\\{\\s*}\\s*"))
-                .map(Event::getSentMicros)
+                .flatMap(history -> history.events().stream()
+                        .filter(event -> event.getKind() == Event.Kind.REPLAY
+                                && event.getHttpStatus() == 202
+                                && event.getBody().matches("\\s*\\{\\s*}\\s*"))
+                        .map(event -> gatherer.sentMicros(history, event)))
                 .toList();
         return new Terms(
                 clockError,
@@ -124,7 +124,7 @@ public record Verifier(
                 && customers.path("hot_share").asDouble(0) <= 0.01;
     }
 
-    private static List<String> notes(List<History> histories, long untraced) {
+    private static List<String> notes(List<History> histories, Gatherer gatherer) {
         List<String> notes = new ArrayList<>();
         notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/verify.md");
         for (History history : histories) {
@@ -133,6 +133,8 @@ public record Verifier(
                         + " was cut short or still runs, so its last orders may count as in no history");
             }
         }
+        notes.addAll(gatherer.clockNotes());
+        long untraced = gatherer.untraced();
         if (untraced > 0) {
             notes.add("Ledger lines that name no customer, and so had no effect: " + untraced);
         }

@@ -46,7 +46,8 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--clock-error",
             paramLabel = "TIME",
             converter = DurationConverter.class,
-            description = "How far apart the machines' clocks may be. Default: 1ms, for one machine.")
+            description =
+                    "Allowed beyond the clocks' measured offsets. Only histories of release 0.1.0 need more. Default: 1ms.")
     private Duration clockError = Verifier.DEFAULT.clockError();
 
     @Option(names = "--allow-stuck", description = "Let orders end stuck, if they are uncharged.")

@@ -242,9 +242,13 @@ final class Story {
     }
 
     Judge judge() {
+        return judge(CustomerEvidence.of("alice", history, audit, calls));
+    }
+
+    Judge judge(CustomerEvidence evidence) {
         Terms terms = new Terms(clockError, allowStuck, retryBudget, limit, replays, List.of(stock));
         Judge part = new Judge(terms);
-        part.judge(CustomerEvidence.of("alice", history, audit, calls));
+        part.judge(evidence);
         Judge whole = new Judge(terms);
         whole.tally().add(throughAFile(part.tally()));
         return whole;

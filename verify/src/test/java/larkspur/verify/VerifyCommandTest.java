@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.load.history.HistoryWriter;
+import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Run;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -136,6 +137,22 @@ class VerifyCommandTest {
         assertThat(verify()).isEqualTo(1);
         assertThat(err.toString()).contains("hold no orders");
         assertThat(out.toString()).isEmpty();
+    }
+
+    @Test
+    void judgesEachHistoryByItsOwnClock() throws IOException {
+        record(Story.happy());
+        try (HistoryWriter history = new HistoryWriter(dir.resolve("histories"), Run.getDefaultInstance())) {
+            history.add(ClockOffset.newBuilder()
+                    .setLeastMicros(149_900)
+                    .setMostMicros(150_100)
+                    .build());
+            new Story().read(300, confirmed()).history.forEach(history::add);
+        }
+        cluster.orders.add(confirmed().build());
+
+        assertThat(verify()).as("%s%s", out, err).isZero();
+        assertThat(out.toString()).contains("to within 0.10 ms", "measured no clock");
     }
 
     @Test

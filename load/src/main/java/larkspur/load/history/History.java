@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.load.Part;
+import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Run;
@@ -22,6 +23,7 @@ public record History(Path folder, Run run, List<Event> events) {
 
     static final String RUN_FILE = "run.bin";
     static final String EVENTS_FILE = "events.bin";
+    static final String CLOCKS_FILE = "clocks.bin";
 
     public History {
         events = List.copyOf(events);
@@ -69,6 +71,15 @@ public record History(Path folder, Run run, List<Event> events) {
     /** The customers that this load served. Other processes served the rest of its sale. */
     public Part part() {
         return run.getParts() == 0 ? Part.WHOLE : new Part(run.getPart(), run.getParts());
+    }
+
+    /** In the order in which they were measured. Release 0.1.0 recorded none. */
+    public List<ClockOffset> clockOffsets() throws IOException {
+        List<ClockOffset> offsets = new ArrayList<>();
+        if (Files.exists(folder.resolve(CLOCKS_FILE))) {
+            Blocks.read(folder.resolve(CLOCKS_FILE), ClockOffset.parser(), offsets::add);
+        }
+        return offsets;
     }
 
     /** Streams a partition's exchanges, roughly in the order in which they ended. Any thread may call it. */

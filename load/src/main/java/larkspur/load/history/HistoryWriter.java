@@ -1,5 +1,6 @@
 package larkspur.load.history;
 
+import com.google.protobuf.MessageLite;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import larkspur.load.v1.ClockOffset;
 import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Run;
@@ -23,6 +25,7 @@ public final class HistoryWriter implements Closeable {
 
     private final Path folder;
     private final Blocks events;
+    private final Blocks clocks;
     private final List<Blocks> partitions = new ArrayList<>();
 
     /** Makes a new folder under {@code historyDir}, which its owner alone can read: it holds payment tokens. */
@@ -30,6 +33,7 @@ public final class HistoryWriter implements Closeable {
         Instant started = Instant.EPOCH.plus(run.getStartedMicros(), ChronoUnit.MICROS);
         folder = Files.createTempDirectory(Files.createDirectories(historyDir), FOLDER_TIME.format(started));
         events = new Blocks(folder.resolve(History.EVENTS_FILE));
+        clocks = new Blocks(folder.resolve(History.CLOCKS_FILE));
         for (int partition = 0; partition < History.PARTITIONS; partition++) {
             partitions.add(new Blocks(History.partitionFile(folder, partition)));
         }
@@ -47,11 +51,12 @@ public final class HistoryWriter implements Closeable {
 
     /** Buffers the exchange until the next flush. */
     public void add(Exchange exchange) {
-        try {
-            partitions.get(History.partitionOf(exchange.getCustomer())).add(exchange);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        buffer(partitions.get(History.partitionOf(exchange.getCustomer())), exchange);
+    }
+
+    /** Buffers the measurement until the next flush. */
+    public void add(ClockOffset offset) {
+        buffer(clocks, offset);
     }
 
     /** Writes the event at once, after every exchange so far. */
@@ -63,6 +68,7 @@ public final class HistoryWriter implements Closeable {
 
     /** What has been flushed survives the death of the process. */
     public void flush() throws IOException {
+        clocks.flush();
         for (Blocks partition : partitions) {
             partition.flush();
         }
@@ -73,6 +79,15 @@ public final class HistoryWriter implements Closeable {
         for (Blocks partition : partitions) {
             partition.close();
         }
+        clocks.close();
         events.close();
+    }
+
+    private static void buffer(Blocks file, MessageLite record) {
+        try {
+            file.add(record);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

@@ -11,7 +11,6 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Origin;
-import larkspur.verify.evidence.Outcome;
 import larkspur.verify.evidence.Requests;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
@@ -70,12 +69,7 @@ final class ApiRules {
             for (int i = 1; i < entries.size(); i++) {
                 OrderEvidence above = byId.get(entries.get(i - 1).getId());
                 OrderEvidence below = byId.get(entries.get(i).getId());
-                if (above != null
-                        && below != null
-                        && (terms.before(
-                                        entries.get(i - 1).getAcceptedMicros(),
-                                        entries.get(i).getAcceptedMicros())
-                                || wasSentAfter(below, above, terms))) {
+                if (above != null && below != null && Recency.isNewer(below, above, terms)) {
                     findings.flag(
                             CONTRACT,
                             above,
@@ -84,14 +78,6 @@ final class ApiRules {
                 }
             }
         }
-    }
-
-    /** Only a key's first 202 shows that the history has the try which made the order. */
-    private static boolean wasSentAfter(OrderEvidence order, OrderEvidence other, Terms terms) {
-        Origin origin = order.origin();
-        return origin != null
-                && terms.before(other.firstSeenMicros(), origin.intent().firstSentMicros())
-                && origin.intent().tries(Outcome.ACCEPTED).stream().anyMatch(each -> !each.getReplayed());
     }
 
     private static @Nullable String malformed(Sighting sighting, @Nullable Origin origin) {

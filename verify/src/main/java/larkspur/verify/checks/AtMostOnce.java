@@ -71,8 +71,11 @@ final class AtMostOnce {
             if (step == Step.SHIPPING) {
                 return "booked twice: " + both;
             }
-            // One provider's clock tells both times.
-            if (earlier.untilMicros() > later.fromMicros()) {
+            // One provider's ledger tells both, so it needs no allowance for another's clock.
+            Call undo = earlier.undo();
+            if (undo != null
+                    ? undo.getSeq() > later.made().getSeq()
+                    : earlier.untilMicros() > later.fromMicros() + 2 * order.ledgerErrorMicros()) {
                 return "two " + step.effect + "s were live at once: " + both;
             }
             // An order that the audit saw open may have been replayed before the ledger was fetched.

@@ -45,7 +45,7 @@ final class Backlog {
                 continue;
             }
             orders++;
-            long from = order.states().getFirst().order().getAcceptedMicros();
+            long from = order.acceptedMicros();
             changeBySecond.merge(from / SECOND_MICROS - marginSeconds, 1L, Long::sum);
             order.states().stream()
                     .filter(state -> state.first().isAtRest())

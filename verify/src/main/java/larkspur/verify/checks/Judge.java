@@ -27,18 +27,19 @@ public final class Judge {
 
     public void judge(CustomerEvidence customer) {
         for (OrderEvidence order : customer.orders()) {
+            Terms own = terms.of(order);
             tally.census.count(order);
             Durability.check(order, findings);
-            AtMostOnce.check(order, terms, findings);
-            Forward.check(order, terms, findings);
-            Waiting.check(order, terms, findings);
-            Replays.check(order, terms, tally.unreached, findings);
-            Settling.check(order, terms, findings);
-            Honesty.check(order, terms, findings);
+            AtMostOnce.check(order, own, findings);
+            Forward.check(order, own, findings);
+            Waiting.check(order, own, findings);
+            Replays.check(order, own, tally.unreached, findings);
+            Settling.check(order, own, findings);
+            Honesty.check(order, own, findings);
             OneOrder.check(order, findings);
-            RightThings.check(order, terms, findings);
+            RightThings.check(order, own, findings);
             ApiRules.check(order, findings);
-            stock.check(order, terms, findings);
+            stock.check(order, own, findings);
         }
         Map<String, List<OrderEvidence>> ordersByKey = customer.ordersByKey();
         for (Intent intent : customer.intents()) {

@@ -4,7 +4,6 @@ import static larkspur.verify.checks.Promise.P9;
 
 import java.util.List;
 import larkspur.load.v1.Exchange;
-import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Intent;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Outcome;
@@ -18,9 +17,7 @@ final class Refusals {
         findings.count(P9, intent.tries().size());
         for (Exchange refused : intent.tries(Outcome.REFUSED)) {
             for (OrderEvidence order : orders) {
-                long existedMicros = order.calls().stream()
-                        .mapToLong(Call::getReceivedMicros)
-                        .reduce(order.firstSeenMicros(), Math::min);
+                long existedMicros = order.existedMicros();
                 if (terms.before(existedMicros, refused.getSentMicros())) {
                     findings.flag(
                             P9,

@@ -1,14 +1,16 @@
 package larkspur.verify.checks;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.StockSetting;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What holds for a whole run, and every customer is judged under.
  *
- * @param clockError how far any two clocks in the evidence may be apart
+ * @param clockError how far off the difference of any two times in the evidence may be
  * @param allowStuck whether an order may still be stuck at the end
  * @param retryBudget null if unknown, and then P11 is not judged
  * @param backlogLimit null if unknown, and then P8 is not judged
@@ -25,6 +27,17 @@ public record Terms(
 
     /** The limit, and the cluster's own count of orders, which includes those that the evidence doesn't have. */
     public record BacklogLimit(long orders, long everAccepted) {}
+
+    /** For the checks that compare an order's ledger lines with its answers or with each other. */
+    Terms of(OrderEvidence order) {
+        return new Terms(
+                clockError.plus(order.ledgerErrorMicros(), ChronoUnit.MICROS),
+                allowStuck,
+                retryBudget,
+                backlogLimit,
+                replayAllMicros,
+                stock);
+    }
 
     /** Whether the first instant was certainly before the second, whichever clocks told them. */
     boolean before(long earlierMicros, long laterMicros) {

@@ -51,11 +51,16 @@ final class Visibility {
                 findings.flag(P2, order, denied);
             }
         }
-        checkWalks(customer, walks, terms, findings);
+        checkWalks(customer, byId, walks, terms, findings);
     }
 
     /** Sweeps through time, so that a walk costs as much as its own length however many orders the customer has. */
-    private static void checkWalks(CustomerEvidence customer, List<Walk> walks, Terms terms, Findings findings) {
+    private static void checkWalks(
+            CustomerEvidence customer,
+            Map<String, OrderEvidence> byId,
+            List<Walk> walks,
+            Terms terms,
+            Findings findings) {
         List<OrderEvidence> orders = new ArrayList<>(customer.orders());
         orders.sort(Comparator.comparingLong(OrderEvidence::firstSeenMicros));
         NavigableMap<Long, List<OrderEvidence>> shownByAcceptance = new TreeMap<>();
@@ -65,20 +70,27 @@ final class Visibility {
             for (; next < orders.size() && terms.before(orders.get(next).firstSeenMicros(), began); next++) {
                 OrderEvidence order = orders.get(next);
                 shownByAcceptance
-                        .computeIfAbsent(order.states().getFirst().order().getAcceptedMicros(), _ -> new ArrayList<>(1))
+                        .computeIfAbsent(order.claimedAcceptedMicros(), _ -> new ArrayList<>(1))
                         .add(order);
             }
-            checkWalk(customer.customer(), walk, shownByAcceptance, terms, findings);
+            checkWalk(customer.customer(), byId, walk, shownByAcceptance, terms, findings);
         }
     }
 
     private static void checkWalk(
-            String customer, Walk walk, NavigableMap<Long, List<OrderEvidence>> shown, Terms terms, Findings findings) {
+            String customer,
+            Map<String, OrderEvidence> byId,
+            Walk walk,
+            NavigableMap<Long, List<OrderEvidence>> shown,
+            Terms terms,
+            Findings findings) {
         Exchange first = walk.pages().getFirst();
         Set<String> listed = new HashSet<>();
         long oldestMicros = Long.MAX_VALUE;
+        OrderEvidence oldest = null;
         for (SeenOrder entry : walk.entries()) {
             oldestMicros = entry.getAcceptedMicros();
+            oldest = byId.get(entry.getId());
             if (!listed.add(entry.getId())) {
                 findings.flag(
                         P7,
@@ -92,7 +104,8 @@ final class Visibility {
                 return;
             }
             for (OrderEvidence order : accepted.getValue()) {
-                if (!listed.contains(order.id())) {
+                if (!listed.contains(order.id())
+                        && (walk.reachedTheEnd() || oldest == null || Recency.isNewer(order, oldest, terms))) {
                     findings.flag(
                             P7,
                             order,

@@ -55,7 +55,7 @@ final class Waiting {
     private static void checkBudget(OrderEvidence order, State state, Duration budget, Terms terms, Findings findings) {
         findings.count(P11, 1);
         if (state.first().is("stuck")) {
-            long halfwayMicros = state.order().getAcceptedMicros() + micros(budget) / 2;
+            long halfwayMicros = order.acceptedMicros() + micros(budget) / 2;
             if (terms.before(state.first().answeredMicros(), halfwayMicros)) {
                 findings.flag(
                         P11, order, "stuck before half of its retry budget had passed: " + Words.of(state.first()));

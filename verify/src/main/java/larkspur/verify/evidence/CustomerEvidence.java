@@ -17,14 +17,25 @@ import larkspur.simulators.v1.Call;
 public record CustomerEvidence(
         String customer, List<Exchange> exchanges, List<Intent> intents, List<OrderEvidence> orders) {
 
+    /** For evidence whose times are all exact. */
+    public static CustomerEvidence of(String customer, List<Exchange> history, List<Exchange> audit, List<Call> calls) {
+        return of(customer, history, audit, calls, Map.of());
+    }
+
     /**
      * Sorts a customer's raw evidence by key and by order.
      *
      * @param history what shoppers asked and were told, in any order
      * @param audit the closing reads and lists; of two that show one order, the later comes later
      * @param calls the ledgers' lines for this customer's orders, taken after the audit
+     * @param ledgerErrorMicros by order, how far off the times of its lines may be
      */
-    public static CustomerEvidence of(String customer, List<Exchange> history, List<Exchange> audit, List<Call> calls) {
+    public static CustomerEvidence of(
+            String customer,
+            List<Exchange> history,
+            List<Exchange> audit,
+            List<Call> calls,
+            Map<String, Long> ledgerErrorMicros) {
         List<Exchange> exchanges = new ArrayList<>(history);
         exchanges.addAll(audit);
 
@@ -60,8 +71,13 @@ public record CustomerEvidence(
             sightings.putIfAbsent(call.getOrder(), List.of());
         }
         List<OrderEvidence> orders = new ArrayList<>();
-        sightings.forEach((id, seen) -> orders.add(
-                OrderEvidence.of(customer, id, seen, ends.get(id), callsByOrder.getOrDefault(id, List.of()))));
+        sightings.forEach((id, seen) -> orders.add(OrderEvidence.of(
+                customer,
+                id,
+                seen,
+                ends.get(id),
+                callsByOrder.getOrDefault(id, List.of()),
+                ledgerErrorMicros.getOrDefault(id, 0L))));
         Map<String, Origin> origins = Origins.trace(intents.values(), orders);
         orders.replaceAll(order -> order.from(origins.get(order.id())));
         return new CustomerEvidence(customer, exchanges, List.copyOf(intents.values()), orders);

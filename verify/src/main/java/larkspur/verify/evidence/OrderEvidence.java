@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param origin null if it resembles no request in the history, as when someone placed it by hand
  * @param end how the audit last saw it; null if the audit couldn't find it
  * @param calls its lines in both ledgers, each provider's in the order of execution
+ * @param ledgerErrorMicros how far off the times of those lines may be
  */
 public record OrderEvidence(
         String customer,
@@ -20,17 +21,32 @@ public record OrderEvidence(
         List<State> states,
         @Nullable Sighting end,
         List<Call> calls,
-        List<Effect> effects) {
+        List<Effect> effects,
+        long ledgerErrorMicros) {
 
     public static OrderEvidence of(
-            String customer, String id, List<Sighting> sightings, @Nullable Sighting end, List<Call> calls) {
+            String customer,
+            String id,
+            List<Sighting> sightings,
+            @Nullable Sighting end,
+            List<Call> calls,
+            long ledgerErrorMicros) {
         List<Call> ordered =
                 calls.stream().sorted(Comparator.comparingLong(Call::getSeq)).toList();
-        return new OrderEvidence(customer, id, null, sightings, State.in(sightings), end, ordered, Effect.in(ordered));
+        return new OrderEvidence(
+                customer,
+                id,
+                null,
+                sightings,
+                State.in(sightings),
+                end,
+                ordered,
+                Effect.in(ordered),
+                ledgerErrorMicros);
     }
 
     OrderEvidence from(@Nullable Origin traced) {
-        return new OrderEvidence(customer, id, traced, sightings, states, end, calls, effects);
+        return new OrderEvidence(customer, id, traced, sightings, states, end, calls, effects, ledgerErrorMicros);
     }
 
     public List<Call> calls(String operation) {
@@ -64,6 +80,23 @@ public record OrderEvidence(
             first = Math.min(first, state.first().answeredMicros());
         }
         return first;
+    }
+
+    /** By when an answer or a ledger shows that it existed. */
+    public long existedMicros() {
+        return calls.stream()
+                .mapToLong(call -> call.getReceivedMicros() + ledgerErrorMicros)
+                .reduce(firstSeenMicros(), Math::min);
+    }
+
+    /** Its {@code accepted_at}, by a node's clock. Some answer must have shown it. */
+    public long claimedAcceptedMicros() {
+        return states.getFirst().order().getAcceptedMicros();
+    }
+
+    /** The same, but no later than it is known to have existed, since that clock may be ahead. */
+    public long acceptedMicros() {
+        return Math.min(claimedAcceptedMicros(), existedMicros());
     }
 
     /** Whether it is final, and the ledgers hold the whole of the story that it tells. */

@@ -38,16 +38,18 @@ final class FollowUp {
                 return true;
             }
             Sighting end = Audit.sighting(read);
-            return OrderEvidence.of(customer, id, List.of(end), end, calls).isAtRest();
+            return OrderEvidence.of(customer, id, List.of(end), end, calls, 0).isAtRest();
         }
     }
 
     private final Storefront storefront;
     private final List<Ledger> ledgers;
     private final Patience patience;
+    private final Timeline timeline;
     private final List<Dossier> dossiers = new ArrayList<>();
 
-    FollowUp(Storefront storefront, List<Ledger> ledgers, Patience patience) {
+    FollowUp(Storefront storefront, List<Ledger> ledgers, Patience patience, Timeline timeline) {
+        this.timeline = timeline;
         this.storefront = storefront;
         this.ledgers = ledgers;
         this.patience = patience;
@@ -84,7 +86,7 @@ final class FollowUp {
                 Thread.sleep(Patience.POLL);
             }
         }
-        return dossiers.stream().map(FollowUp::evidence).toList();
+        return dossiers.stream().map(this::evidence).toList();
     }
 
     /** An order that the audit left open has had all the waiting that it gets. One without an id can't be asked for. */
@@ -100,13 +102,13 @@ final class FollowUp {
         }
     }
 
-    private static CustomerEvidence evidence(Dossier dossier) {
+    private CustomerEvidence evidence(Dossier dossier) {
         List<Exchange> audit = new ArrayList<>(dossier.audit);
         List<Call> calls = new ArrayList<>(dossier.otherCalls);
         for (Owed order : dossier.owed) {
             audit.add(order.read);
             calls.addAll(order.calls);
         }
-        return CustomerEvidence.of(dossier.customer, dossier.history, audit, calls);
+        return timeline.evidence(dossier.customer, dossier.history, audit, calls);
     }
 }

@@ -17,9 +17,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.load.ClockProbe;
 import larkspur.load.Part;
+import larkspur.load.RunClock;
 import larkspur.load.Target;
 import larkspur.load.history.History;
+import larkspur.load.v1.Event;
 import larkspur.load.v1.Exchange;
 import larkspur.platform.Buckets;
 import larkspur.simulators.v1.Call;
@@ -52,6 +55,9 @@ public final class Gatherer implements AutoCloseable {
     private final List<History> histories;
     private final Ledger payment;
     private final Ledger warehouse;
+    private final RunClock clock = new RunClock();
+    private final Timeline timeline;
+    private final ClockProbe probe;
     private final Path scratch;
     private final int workers;
     private final AtomicLong untraced = new AtomicLong();
@@ -63,12 +69,14 @@ public final class Gatherer implements AutoCloseable {
         this.histories = histories;
         this.payment = new Ledger("payment", target.paymentUrl(), target.trust(), part);
         this.warehouse = new Ledger("warehouse", target.warehouseUrl(), target.trust(), part);
+        this.timeline = new Timeline(histories, payment.regionCount(), warehouse.regionCount());
         this.scratch = Files.createTempDirectory(target.historyDir(), ".verify-");
         // For Ctrl-C. The files in it ask later, and so go first.
         scratch.toFile().deleteOnExit();
         Runtime jvm = Runtime.getRuntime();
         this.workers =
                 Math.clamp(Math.min(jvm.availableProcessors(), jvm.maxMemory() / HEAP_BYTES_A_WORKER), 1, MOST_WORKERS);
+        this.probe = new ClockProbe(target, part, clock, offset -> timeline.add(Timeline.AUDIT, offset));
     }
 
     /** The answer to {@code GET /v1/cluster}, from the first node that gives it. */
@@ -92,6 +100,15 @@ public final class Gatherer implements AutoCloseable {
         return warehouse.stock();
     }
 
+    /** The earliest that a load can have sent it, on the clock that all evidence is judged by. */
+    public long sentMicros(History run, Event event) {
+        return timeline.earliest(numberOf(run), event.getSentMicros());
+    }
+
+    public List<String> clockNotes() {
+        return timeline.notes();
+    }
+
     /** Ledger lines that name no customer. None had an effect, since a provider takes only a look-up without one. */
     public long untraced() {
         return untraced.get();
@@ -112,7 +129,8 @@ public final class Gatherer implements AutoCloseable {
         progress.accept("Sorting the histories");
         Parallel.each(partitions(), workers, partition -> {
             for (History run : histories) {
-                run.readEncoded(partition, history::add);
+                int number = numberOf(run);
+                run.readEncoded(partition, exchange -> history.add(Timeline.marked(exchange, number)));
             }
         });
 
@@ -135,7 +153,7 @@ public final class Gatherer implements AutoCloseable {
                     history.take(slice),
                     audit.take(slice),
                     calls.take(slice),
-                    new FollowUp(storefront, ledgers, patience),
+                    new FollowUp(storefront, ledgers, patience, timeline),
                     judge);
             synchronized (all) {
                 all.tally().add(judge.tally());
@@ -150,12 +168,17 @@ public final class Gatherer implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        probe.close();
         try (Stream<Path> files = Files.list(scratch)) {
             for (Path file : files.toList()) {
                 Files.delete(file);
             }
         }
         Files.delete(scratch);
+    }
+
+    private int numberOf(History run) {
+        return histories.indexOf(run) + 1;
     }
 
     private List<Integer> partitions() {
@@ -192,7 +215,7 @@ public final class Gatherer implements AutoCloseable {
         List<Storefront> storefronts = new ArrayList<>();
         try {
             while (storefronts.size() < workers) {
-                storefronts.add(new Storefront(target));
+                storefronts.add(new Storefront(target, clock));
             }
             BlockingQueue<Storefront> idle = new ArrayBlockingQueue<>(workers, false, storefronts);
             Parallel.each(turns, workers, slice -> {
@@ -216,7 +239,7 @@ public final class Gatherer implements AutoCloseable {
         for (String customer : customers) {
             List<Exchange> history = histories.get(customer);
             List<Exchange> audit = audits.get(customer);
-            CustomerEvidence evidence = CustomerEvidence.of(customer, history, audit, calls.get(customer));
+            CustomerEvidence evidence = timeline.evidence(customer, history, audit, calls.get(customer));
             if (!followUp.takes(evidence, history, audit)) {
                 judge.judge(evidence);
             }

@@ -10,9 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import larkspur.load.Part;
-import larkspur.platform.Buckets;
 import larkspur.simulators.CallStream;
 import larkspur.simulators.Regions;
 import larkspur.simulators.v1.Call;
@@ -43,6 +41,10 @@ final class Ledger {
         this.entrance = url;
         this.part = part;
         this.regions = get(url, "/sim/regions", body -> JsonMapper.shared().readValue(body, Regions.class));
+    }
+
+    int regionCount() {
+        return regions.count();
     }
 
     /** A count in {@code /sim/stats}, of all regions together. */
@@ -83,11 +85,7 @@ final class Ledger {
     }
 
     private List<Integer> regionsOfPart() {
-        return IntStream.rangeClosed(
-                        Buckets.shardOf(part.firstBucket(), regions.count()),
-                        Buckets.shardOf(part.endBucket() - 1, regions.count()))
-                .boxed()
-                .toList();
+        return part.regions(regions.count());
     }
 
     private URI url(int region) {

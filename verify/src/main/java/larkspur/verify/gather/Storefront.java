@@ -11,8 +11,8 @@ import larkspur.client.ApiRequests;
 import larkspur.client.ClientException;
 import larkspur.client.Router;
 import larkspur.client.Try;
+import larkspur.load.RunClock;
 import larkspur.load.Target;
-import larkspur.load.history.Micros;
 import larkspur.load.history.OrderJson;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
@@ -41,13 +41,15 @@ final class Storefront implements AutoCloseable {
     private final NettyLoop loop = new NettyLoop("verify", FLUSH_GAP);
     private final ApiRequests requests;
     private final Router router;
+    private final RunClock clock;
     /** Holds at most a slice's requests. */
     private final Deque<Query> queued = new ArrayDeque<>();
 
     private CompletableFuture<Storefront> finished = new CompletableFuture<>();
     private int inFlight;
 
-    Storefront(Target target) throws IOException {
+    Storefront(Target target, RunClock clock) throws IOException {
+        this.clock = clock;
         requests = new ApiRequests(target.storefrontKey());
         try {
             router = Router.connect(loop, target.nodes(), target.trust(), requests);
@@ -128,11 +130,10 @@ final class Storefront implements AutoCloseable {
     }
 
     private Exchange record(Query query, Try tried) throws IOException {
-        long nowMicros = Micros.now();
         Exchange.Builder exchange = query.exchange
                 .setNode(tried.node())
-                .setSentMicros(nowMicros - (loop.nanoTime() - tried.sentNanos()) / 1_000)
-                .setAnsweredMicros(nowMicros);
+                .setSentMicros(clock.micros(tried.sentNanos()))
+                .setAnsweredMicros(clock.micros());
         int status = tried.result() instanceof HttpResponse response ? response.status() : 0;
         exchange.setHttpStatus(status);
         // A ledger may name a customer or an order that the API could never have had.
