@@ -70,7 +70,7 @@ the loads had ended, gave:
 The second judgement was of the same histories. It was first started at 190 ms, and stopped when a second reader pointed out that the leads had been smaller while
 the loads ran: about 100 and 143 ms, if they grew evenly from boot. That reader accepted the change as a correction, and noted that it is less strict: it can't tell a
 clock's lead from a read that is stale by as much. The examples also showed the wrong time, when the capture executed and not when it was received; that is mended. A load that recorded
-its offset from each simulator as it ran would need no such guess. It is not built.
+its offset from each simulator as it ran needs no such guess, and [loads now do](clocks.md).
 
 ## Twelve slow nodes were never close on latency
 
