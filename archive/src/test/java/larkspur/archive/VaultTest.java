@@ -54,6 +54,7 @@ class VaultTest {
     private static void keepsTheContract(Vault vault) throws IOException {
         byte[] bytes = new byte[10 << 20];
         new Random(1).nextBytes(bytes);
+        assertThat(vault.folders()).isEmpty();
         vault.put("a/b/file", bytes);
 
         assertThat(vault.folders()).containsExactly("a");
