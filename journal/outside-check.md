@@ -156,7 +156,11 @@ for each node, one old disk at a time and holds of a week. Four scenarios were a
 | `restore` | 1,806 orders were captured twice and 1,434 booked twice. 2,000 answers said that a stuck order had no charge or hold when it had |
 | `holds` | 4,161 orders were booked on an expired hold and never charged. With healthy providers, holds of 8 s confirmed |
 
-A failing run takes about four minutes, since it waits out the limits for readiness and settling.
+A failing run takes about four minutes, since it waits out the limits for readiness and settling. The run of `replaced` with only its later parts
+timed out before it could be judged, so only its probes count.
+
+On unfinished versions of the fixes, `twins`, `replaced` and `holds` passed. `restore` found no second capture or booking, but three new faults. Of the orders that had been cancelled since
+the copy, 139 came back with `replays: 1` although nobody had replayed them, and 8 of those were authorized again and charged. And orders whose hold had been voided read `hold_expired`.
 
 **How a restore is judged.** One option was to stop the shoppers between the copy and the restore, so that no order could be lost. That leaves out
 the keys that are sent again after their order was forgotten, and the cursors and versions that shoppers still hold. So the load goes on, and the judge

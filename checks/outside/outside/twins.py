@@ -110,14 +110,15 @@ async def run_beside_the_twin(trial: Trial, twin: Twin, thaw_late: bool) -> None
             stopped = [log for log, up in zip(log_ends, (cluster.running(node), twin.running), strict=True) if not up]
             trial.recorder.add(Probe("D15", len(stopped) == 1, f"{len(stopped)} of node {node}'s processes stopped"))
             for log in stopped:
-                said = NAMES_THE_CAUSE.search(_text_after(log, log_ends[log]))
+                said = NAMES_THE_CAUSE.search(_last_words(log, log_ends[log]))
                 trial.recorder.add(Probe("D15", bool(said), f"{log} does not say that there was another process"))
         if not cluster.running(node):
             cluster.start(node)
 
 
-def _text_after(log: Path, offset: int) -> str:
-    return log.read_bytes()[offset:].decode(errors="replace")
+def _last_words(log: Path, offset: int) -> str:
+    """An operator reads the end of a stopped node's log, so a warning further up doesn't count."""
+    return "\n".join(log.read_bytes()[offset:].decode(errors="replace").splitlines()[-5:])
 
 
 async def play_twins(trial: Trial, copied: bool) -> None:
