@@ -48,6 +48,17 @@ export class Browser {
   }
 }
 
+export const button = (scope, name) => scope.getByRole("button", { name });
+export const link = (scope, name) => scope.getByRole("link", { name }).first();
+
+export async function openConsole(browser, cluster, node, device) {
+  const page = await browser.open(`${cluster.url(node)}/console`, device);
+  await page.getByLabel("Operator's key").fill(cluster.file.operator_key);
+  await page.keyboard.press("Enter");
+  await sees(page, "Providers");
+  return page;
+}
+
 export function sees(scope, text) {
   return scope.getByText(text).first().waitFor();
 }

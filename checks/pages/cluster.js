@@ -12,6 +12,12 @@ const LAUNCHER = process.env.LARKSPUR ?? fileURLToPath(new URL("../../larkspur",
 
 export class Cluster {
   dir = mkdtempSync(join(tmpdir(), "larkspur-pages-"));
+  #portOffset;
+
+  /** Clusters that may run at once need offsets 200 apart, for when FIRST_PORT is set. */
+  constructor(portOffset = 0) {
+    this.#portOffset = portOffset;
+  }
 
   get file() {
     return JSON.parse(readFileSync(join(this.dir, "cluster.json")));
@@ -22,10 +28,13 @@ export class Cluster {
   }
 
   /** On ports below the range from which systems serve outgoing connections. Returns what `up` printed. */
-  async start() {
+  async start(...options) {
     for (;;) {
       try {
-        return await this.run("up", "--shards=3", `--port=${process.env.FIRST_PORT ?? randomInt(10_000, 19_800)}`);
+        const port = process.env.FIRST_PORT
+          ? Number(process.env.FIRST_PORT) + this.#portOffset
+          : randomInt(10_000, 19_800);
+        return await this.run("up", "--shards=3", `--port=${port}`, ...options);
       } catch (failure) {
         if (process.env.FIRST_PORT || !failure.stderr?.includes("can't have port")) {
           throw failure;
@@ -35,8 +44,29 @@ export class Cluster {
   }
 
   async run(...words) {
+    return (await this.#launch(words)).stdout;
+  }
+
+  /** Waits for the command's question, and then types what `answer` gives. */
+  async runAnswering(words, answer) {
+    const running = this.#launch(words);
+    let asked = "";
+    await Promise.race([
+      running,
+      new Promise((resolve) =>
+        running.child.stderr.on("data", (text) => {
+          asked += text;
+          asked.includes("[y/N]") && resolve();
+        }),
+      ),
+    ]);
+    running.child.stdin.end(`${await answer()}\n`);
+    return (await running).stdout;
+  }
+
+  #launch(words) {
     const env = { ...process.env, LARKSPUR_JAVA_OPTS: "-XX:TieredStopAtLevel=1" };
-    return (await promisify(execFile)(LAUNCHER, [...words, "--dir", this.dir], { env })).stdout;
+    return promisify(execFile)(LAUNCHER, [...words, "--dir", this.dir], { env });
   }
 
   async remove() {
@@ -84,9 +114,14 @@ export class Cluster {
     );
   }
 
-  async status() {
+  status() {
+    return this.ask("/v1/cluster");
+  }
+
+  /** Reads as an operator. */
+  async ask(path) {
     const headers = { authorization: `Bearer ${this.file.operator_key}` };
-    return (await fetch(`${this.url(1)}/v1/cluster`, { headers })).json();
+    return (await fetch(this.url(1) + path, { headers })).json();
   }
 
   async gatesAreOpen() {

@@ -109,3 +109,34 @@ test("a feed that is behind raises an alarm with its cause", () => {
   assert.equal(alarm.headline, "The feed is 90 s behind, with 500 events to send.");
   assert.equal(alarm.detail, "Authentication failed");
 });
+
+test("an order whose charge is being checked is never called uncharged, and is followed", () => {
+  for (const status of ["pending", "stuck", "replaying", "confirmed", "rejected", "cancelled"]) {
+    const order = { ...ORDER, status, charge: "unknown" };
+    assert.match(aboutMoney(order), /^We're checking .* whether your card was charged\.$/);
+    assert.ok(mayChange(order));
+  }
+});
+
+test("a charge that failed is followed, since a replay can still make it", () => {
+  assert.ok(mayChange({ ...ORDER, status: "confirmed", charge: "failed" }));
+});
+
+test("orders that wait while none settles raise an alarm, as does a node that is catching up", () => {
+  const readings = new Readings();
+  const cluster = {
+    nodes: [{ id: 0, state: "active", up: true, ready: true, gates: [] }],
+    latency: { accept: {}, read: {} },
+    backlog: { moving: 10, settled: 5, limit: 100, dead_letters: 0, unanswered_shards: [] },
+    feed: { events: 0, lag_ms: 0 },
+    moves: { degraded: 0, repairing: 0 },
+  };
+  const headlinesAt = (seconds, settled) => {
+    readings.add(seconds, { ...cluster, backlog: { ...cluster.backlog, settled } });
+    return alarms(cluster, readings.stalledSeconds).map((alarm) => alarm.headline);
+  };
+  assert.deepEqual([headlinesAt(0, 5), headlinesAt(10, 5)], [[], []]);
+  assert.deepEqual(headlinesAt(20, 5), ["No order has settled for 20 s, with 10 waiting."]);
+  cluster.nodes[0].ready = false;
+  assert.deepEqual(headlinesAt(22, 6), ["Node 0 is catching up."]);
+});

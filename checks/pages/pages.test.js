@@ -5,7 +5,7 @@ import { readdirSync, readFileSync } from "node:fs";
 import { get } from "node:http";
 import { join } from "node:path";
 import { after, afterEach, before, describe, test } from "node:test";
-import { Browser, DESKTOP, inspect, PHONE, press, sees, tabTo, until } from "./browser.js";
+import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, press, sees, tabTo, until } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const MARKUP = `<img src=x onerror="document.title='markup'">`;
@@ -13,18 +13,8 @@ const MARKUP = `<img src=x onerror="document.title='markup'">`;
 const cluster = new Cluster();
 const browser = new Browser();
 
-const button = (scope, name) => scope.getByRole("button", { name });
-const link = (scope, name) => scope.getByRole("link", { name }).first();
 const position = (shop, group, name) => shop.getByRole("radiogroup", { name: group }).getByLabel(name);
 const newest = (shop) => shop.frameLocator("iframe").getByRole("article").first();
-
-async function openConsole(node, device) {
-  const page = await browser.open(`${cluster.url(node)}/console`, device);
-  await page.getByLabel("Operator's key").fill(cluster.file.operator_key);
-  await page.keyboard.press("Enter");
-  await sees(page, "Providers");
-  return page;
-}
 
 /** Returns once the simulator has the new setting. */
 async function flip(shop, action) {
@@ -42,7 +32,7 @@ describe("the pages", () => {
 
   test("a newcomer follows up's link, breaks payment by keyboard, and is charged once when it is back", async () => {
     const shop = await browser.open(printed.match(/break payment: (\S+)/)[1]);
-    const operator = await openConsole(1, DESKTOP);
+    const operator = await openConsole(browser, cluster, 1, DESKTOP);
     await sees(shop.frameLocator("iframe"), "No orders yet.");
 
     await shop.getByRole("radio", { name: "In stock", checked: true }).waitFor();
@@ -76,6 +66,7 @@ describe("the pages", () => {
     const rejected = async (why) => {
       await button(shop, "Place order").tap();
       await sees(newest(shop), new RegExp(`${why}\\s+You have not been charged\\.\\s*$`));
+      await button(shop, "Start a new order").tap();
     };
     await shop.getByLabel("Card").selectOption("declined");
     await rejected("Your card was declined.");
@@ -156,7 +147,7 @@ describe("the pages", () => {
   });
 
   test("the console pages through a large fleet, and shows its zones and moves", async () => {
-    const page = await openConsole(0, DESKTOP);
+    const page = await openConsole(browser, cluster, 0, DESKTOP);
     const real = await cluster.status();
     const fleet = Array.from({ length: 102 }, (_, id) => ({ ...real.nodes[0], id, zone: id % 2 ? "west" : "east" }));
     fleet[1] = { ...fleet[1], state: "lost", up: false };
@@ -185,7 +176,10 @@ describe("the pages", () => {
   });
 
   test("when a node dies, its pages say so, the others show it, and the shop carries on", async () => {
-    const [onDead, onLive] = [await openConsole(0, DESKTOP), await openConsole(1, PHONE)];
+    const [onDead, onLive] = [
+      await openConsole(browser, cluster, 0, DESKTOP),
+      await openConsole(browser, cluster, 1, PHONE),
+    ];
     const shop = await browser.open(cluster.file.shop_url);
     await sees(shop.frameLocator("iframe"), "No orders yet.");
     process.kill(cluster.file.nodes[0].pid, "SIGKILL");
@@ -212,7 +206,7 @@ describe("the pages", () => {
     await cluster.setFaults("payment", [{ fault: "refuse", operation: "authorize" }]);
     const [replayed] = await Promise.all([cluster.place("ann"), cluster.place("bo")]);
     const shopper = await browser.open(`${cluster.url(1)}/orders#token=${cluster.token("ann")}`);
-    const page = await openConsole(0, DESKTOP);
+    const page = await openConsole(browser, cluster, 0, DESKTOP);
     await sees(shopper, /We've paused your order\.[\s\S]*You have not been charged\./);
     await inspect(shopper, "orders-stuck");
 

@@ -18,17 +18,17 @@ import org.junit.jupiter.api.Test;
 /** A job takes only the dead letters that its operator has seen. */
 class BulkJobsTest {
     private final RulesBench bench = new RulesBench(1, 100);
-    private final Request.Builder cancel =
+    private final Request.Builder start =
             Request.newBuilder().setStartJob(StartJob.newBuilder().setId("j").setVerb(Verb.CANCEL));
 
     @Test
     void leavesWhatIsParkedAfterItsPreviewEvenIfTheClockGoesBack() {
         List<Order> seen = park("seen", 3);
-        cancel.setPreviewed(preview());
+        start.setPreviewed(preview());
         bench.wallMillis -= 60_000;
         List<Order> later = park("later", 20);
 
-        bench.ask(cancel);
+        bench.ask(start);
 
         assertThat(finish()).extracting(Job::getMatched, Job::getDone).containsExactly(3L, 3L);
         assertThat(seen).map(this::status).containsOnly(Status.CANCELLED);
@@ -38,11 +38,11 @@ class BulkJobsTest {
     @Test
     void leavesAnOrderThatWasReplayedAfterItsPreviewAndParkedAgain() {
         List<Order> orders = park("seen", 2);
-        cancel.setPreviewed(preview());
+        start.setPreviewed(preview());
         bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(orders.getFirst())));
         bench.payment.abandon(false);
 
-        bench.ask(cancel);
+        bench.ask(start);
 
         assertThat(finish().getDone()).isOne();
         assertThat(orders).map(this::status).containsExactly(Status.STUCK, Status.CANCELLED);
@@ -51,11 +51,34 @@ class BulkJobsTest {
     @Test
     void withoutAPreviewLeavesWhatIsParkedAfterItsStart() {
         park("before", 2);
-        bench.ask(cancel);
+        bench.ask(start);
         List<Order> later = park("later", 2);
 
         assertThat(finish()).extracting(Job::getMatched, Job::getDone).containsExactly(2L, 2L);
         assertThat(later).map(this::status).containsOnly(Status.STUCK);
+    }
+
+    @Test
+    void dismissesNoLetterThatItDidNotMatch() {
+        bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("undeliverable");
+        bench.stock.caller().onInvalid(bench.stock, bench.stock.calls.removeFirst(), "refused");
+        bench.payment.answer("already_captured");
+        start.getStartJobBuilder().setVerb(Verb.DISMISS).getFilterBuilder().setService("stock");
+
+        bench.ask(start);
+
+        assertThat(finish()).extracting(Job::getDone, Job::getRefused).containsExactly(0L, 1L);
+        assertThat(bench.ask(Request.newBuilder().setReadBacklog(true))
+                        .getBacklog()
+                        .getDeadLetters())
+                .isEqualTo(2);
+
+        start.getStartJobBuilder().setId("both").clearFilter();
+        bench.ask(start);
+        assertThat(finish().getDone()).isEqualTo(2);
     }
 
     private List<Order> park(String keyPrefix, int count) {
@@ -81,7 +104,7 @@ class BulkJobsTest {
         for (int step = 0; step < 10; step++) {
             bench.upkeep();
         }
-        Job job = bench.ask(cancel).getJobs().getJobs(0);
+        Job job = bench.ask(start).getJobs().getJobs(0);
         assertThat(job.getState()).isEqualTo(Job.State.FINISHED);
         return job;
     }

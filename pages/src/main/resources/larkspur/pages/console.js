@@ -13,6 +13,9 @@ import { html, render } from "./lit-html.js";
 /** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
 const VIEWS = new Map(Object.entries({ overview, nodes, "dead-letters": deadLetters, orders: orderSearch }));
 
+/** A node waits a second for each node and shard. One that takes this much longer than a round is frozen or cut off. */
+const OVERDUE_AFTER_MS = 5000;
+
 const state = {
   cluster: null,
   readings: new Readings(),
@@ -43,11 +46,16 @@ async function readView() {
   draw();
 }
 
-/** One round at a time, so that a slow cluster is asked less often and never more. */
+/** One reading of the cluster and one of the view at a time, so that a slow cluster is asked less often and never more. */
 async function poll() {
   let shards;
+  let readingView = false;
   for (;;) {
     const interval = pollIntervalMs(state.cluster?.nodes.length ?? 0, shards ?? 0);
+    const overdue = setTimeout(() => {
+      state.silence ||= "The server isn't answering.";
+      draw();
+    }, interval + OVERDUE_AFTER_MS);
     try {
       shards ??= (await api("/v1/topology")).shards.length;
       state.cluster = await api("/v1/cluster");
@@ -59,8 +67,15 @@ async function poll() {
     } catch (failure) {
       state.silence = failure.message;
     }
+    clearTimeout(overdue);
     draw();
-    await readView();
+    // A view can wait long for shards that are down, and must not hold up the news of them.
+    if (!readingView) {
+      readingView = true;
+      readView().finally(() => {
+        readingView = false;
+      });
+    }
     await pause(interval);
   }
 }
@@ -112,9 +127,10 @@ function silence() {
 
 function consolePage() {
   const { view, address } = place();
-  const parked = state.cluster?.backlog.dead_letters;
+  const backlog = state.cluster?.backlog;
+  const parked = (backlog?.at_least ?? backlog)?.dead_letters;
   const link = ([name, each]) => html`<a href="#/${name}" aria-current=${each === view ? "page" : "false"}>
-    ${each.title}${each === deadLetters && parked > 0 ? html`<span class="count">${short(parked)}</span>` : ""}</a>`;
+    ${each.title}${each === deadLetters && parked > 0 ? html`<span class="count">${short(parked)}${backlog.at_least ? "+" : ""}</span>` : ""}</a>`;
   document.title = `${view.title} · Larkspur`;
   return html`<header class="bar">
       ${brand}
@@ -129,7 +145,7 @@ function consolePage() {
         <h1>${view.title}</h1>
         <div class="announcement" role="status">${state.silence ? silence() : state.viewTrouble && notice("warn", state.viewTrouble)}</div>
       </header>
-      ${state.cluster && view.draw(state, address)}
+      <div class="stack ${state.silence ? "stale" : ""}">${state.cluster && view.draw(state, address)}</div>
     </main>`;
 }
 
@@ -138,6 +154,13 @@ function draw() {
 }
 
 addEventListener("changed", draw);
+// A tab that is out of view reads nothing, so what it shows on its return is old.
+document.addEventListener("visibilitychange", () => {
+  if (!document.hidden && state.heardAt && Date.now() - state.heardAt > OVERDUE_AFTER_MS) {
+    state.silence ||= "This tab was out of view.";
+    draw();
+  }
+});
 addEventListener("acted", readView);
 addEventListener("hashchange", () => {
   state.viewTrouble = "";

@@ -2,7 +2,7 @@
 import { moment, money } from "./format.js";
 import { now } from "./http.js";
 import { html } from "./lit-html.js";
-import { aboutMoney, isFinal, outcome, outlook, standing, stepsDone } from "./wording.js";
+import { aboutMoney, aboutMoneyThen, isFinal, outcome, outlook, standing, stepsDone } from "./wording.js";
 
 export function steps(order) {
   const done = stepsDone(order);
@@ -15,13 +15,17 @@ export function steps(order) {
   </ol>`;
 }
 
-/** The countdown lies outside the live regions, or a screen reader would speak every second. */
-export function message(order) {
+/**
+ * The countdown lies outside the live regions, or a screen reader would speak every second. An order that may be out
+ * of date comes with the time at which it was last read.
+ */
+export function message(order, staleSinceMs = null) {
   const { tone, headline } = standing(order);
-  return html`<p class="notice message ${tone}">
+  const stale = staleSinceMs !== null;
+  return html`<p class="notice message ${stale ? "plain" : tone}">
     <strong aria-live="polite">${headline}</strong>
-    <span>${outlook(order, now())}</span>
-    <span aria-live="polite">${aboutMoney(order)}</span>
+    <span>${stale ? "" : outlook(order, now())}</span>
+    <span aria-live="polite">${stale ? aboutMoneyThen(order, staleSinceMs) : aboutMoney(order)}</span>
   </p>`;
 }
 

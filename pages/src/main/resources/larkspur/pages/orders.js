@@ -1,4 +1,4 @@
-// The shopper's page: a customer's orders, of which the newest open ones are followed live.
+// The shopper's page: a customer's orders, of which the newest open ones are followed live and the other open ones polled.
 import { repeat } from "./directives/repeat.js";
 import { counted, moment, money } from "./format.js";
 import { pause, request, tabSecret, url } from "./http.js";
@@ -7,10 +7,13 @@ import { message, receipt, steps, timeline } from "./order-card.js";
 import { mayChange, standing } from "./wording.js";
 
 const PAGE = 10;
-/** A browser opens six connections to a server, and each waiting read holds one. The list brings news of the others. */
+/** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
 const MOST_FOLLOWED = 3;
 const LIST_EVERY_MS = 10_000;
-const RETRY_MS = 2000;
+/** While some open order is not followed, or the node doesn't answer. */
+const POLL_EVERY_MS = 2000;
+/** A round of reads is overdue by then, as when the node is frozen or the tab has been out of view. */
+const STALE_AFTER_MS = 1.5 * LIST_EVERY_MS;
 
 const token = tabSecret("larkspur.token");
 /** All that is known of one customer. Another customer's token replaces it, so a late answer can't land on the wrong list. */
@@ -33,7 +36,14 @@ function takeToken() {
   }
   const customer = customerOf(token.get());
   if (customer !== account?.customer) {
-    account = customer && { customer, orders: new Map(), followed: new Set(), loaded: false, older: null };
+    account = customer && {
+      customer,
+      orders: new Map(),
+      readAt: new Map(),
+      followed: new Set(),
+      loaded: false,
+      older: null,
+    };
   }
   if (account) {
     account.trouble = null;
@@ -59,9 +69,16 @@ async function read(from, path) {
 
 /** Answers can overtake each other, and an order must never seem to go back. */
 function learn(from, order) {
-  if (order.version > (from.orders.get(order.id)?.version ?? -1)) {
+  if (order.version >= (from.orders.get(order.id)?.version ?? -1)) {
     from.orders.set(order.id, order);
+    from.readAt.set(order.id, Date.now());
   }
+}
+
+/** When an order was last read, if it may have changed since without the page hearing of it. Otherwise null. */
+function staleSince(from, order) {
+  const readAt = from.readAt.get(order.id);
+  return mayChange(order) && (from.trouble || Math.abs(Date.now() - readAt) > STALE_AFTER_MS) ? readAt : null;
 }
 
 function newestFirst(from) {
@@ -77,6 +94,22 @@ async function list(from, cursor = "") {
     }
     from.loaded = true;
     for (const order of page.orders) {
+      learn(from, order);
+    }
+  }
+  update(from);
+}
+
+/** Reads the newest orders, and then each open one that was not among them. */
+async function refresh(from) {
+  const began = Date.now();
+  await list(from);
+  for (const { id } of newestFirst(from).filter(mayChange)) {
+    if (from !== account || from.trouble) {
+      return;
+    }
+    const order = from.readAt.get(id) < began && (await read(from, url`/${id}`));
+    if (order) {
       learn(from, order);
     }
   }
@@ -102,7 +135,7 @@ async function follow(from, { id, version }) {
     learn(from, order);
   }
   draw();
-  await pause(order ? 0 : RETRY_MS);
+  await pause(order ? 0 : POLL_EVERY_MS);
   from.followed.delete(id);
   update(from);
 }
@@ -118,7 +151,7 @@ function card(order) {
       </div>
       <span class="badge ${tone}">${badge}</span>
     </header>
-    ${steps(order)}${message(order)}
+    ${steps(order)}${message(order, staleSince(account, order))}
     <details>
       <summary>Details and history</summary>
       <div class="stack">${receipt(order)}${timeline(order)}</div>
@@ -145,7 +178,7 @@ function orders() {
   }
   if (account.orders.size === 0) {
     return account.loaded
-      ? html`<p class="card empty"><strong>No orders yet.</strong> When you place one, it appears here at once.</p>`
+      ? html`<p class="card empty"><strong>No orders yet.</strong> When you place one, it will appear here.</p>`
       : "";
   }
   return html`${repeat(newestFirst(account), (order) => order.id, card)}
@@ -165,9 +198,13 @@ function draw() {
 addEventListener("hashchange", takeToken);
 setInterval(draw, 1000);
 takeToken();
-for (;;) {
-  await pause(account?.trouble === "unreachable" ? RETRY_MS : LIST_EVERY_MS);
+for (let refreshedAt = Date.now(); ; ) {
+  await pause(POLL_EVERY_MS);
   if (account && account.trouble !== "expired") {
-    await list(account);
+    const polled = newestFirst(account).filter(mayChange).length > MOST_FOLLOWED;
+    if (polled || account.trouble || Math.abs(Date.now() - refreshedAt) > LIST_EVERY_MS - POLL_EVERY_MS) {
+      refreshedAt = Date.now();
+      await refresh(account);
+    }
   }
 }

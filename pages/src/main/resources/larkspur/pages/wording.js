@@ -1,5 +1,5 @@
 // An order in a shopper's words. Each sentence follows from one field, and promises no more than that field does.
-import { label, money } from "./format.js";
+import { label, moment, money } from "./format.js";
 
 export const STEPS = ["payment", "stock", "shipping", "done"];
 
@@ -13,6 +13,7 @@ const REASONS = {
   payment_unavailable: "Our payment provider isn't answering.",
   warehouse_unavailable: "Our warehouse isn't answering.",
   processing_error: "Something went wrong on our side.",
+  hold_expired: "Your order took longer than a hold on your card lasts.",
   payment_declined: "Your card was declined.",
   out_of_stock: "Sorry, something in your order is sold out.",
   undeliverable: "Sorry, we can't deliver to this address.",
@@ -37,11 +38,11 @@ export function isFinal(order) {
   return ["confirmed", "rejected", "cancelled"].includes(order.status);
 }
 
-/** A final order still changes until its money is charged or let go. */
+/** A final order still changes until its money is charged or let go. An operator can replay a charge that failed. */
 export function mayChange(order) {
   return order.status === "confirmed"
-    ? !["charged", "failed"].includes(order.charge)
-    : !isFinal(order) || order.hold !== "none";
+    ? order.charge !== "charged"
+    : !isFinal(order) || order.hold !== "none" || order.charge === "unknown";
 }
 
 /** The tone, a word or two for the badge, and what is going on. */
@@ -61,6 +62,10 @@ export function standing(order) {
     case "stuck":
       return { tone: "warn", badge: "Paused", headline: "We've paused your order." };
     default:
+      // Its step may be out of date too.
+      if (order.charge === "unknown") {
+        return { tone: "busy", badge: "Checking", headline: "We're checking where your order stands." };
+      }
       return reason
         ? { tone: "warn", badge: "Delayed", headline: reason }
         : { tone: "busy", badge: "In progress", headline: WORKING[order.step] ?? "We're working on your order." };
@@ -71,7 +76,9 @@ export function standing(order) {
 export function outlook(order, nowMs) {
   if (order.status === "stuck") {
     const cause = REASONS[order.reason]?.replace("isn't", "wasn't") ?? "";
-    return `${cause} Our staff can restart or cancel it, so there's no need to order again.`.trim();
+    const restart =
+      order.reason === "hold_expired" ? "restart it with a new hold, or cancel it" : "restart or cancel it";
+    return `${cause} Our staff can ${restart}, so there's no need to order again.`.trim();
   }
   if (isFinal(order) || !order.reason) {
     return "";
@@ -92,21 +99,31 @@ export function aboutMoney(order) {
       return `We're charging ${total} to your card.`;
     case "failed":
       return "We couldn't charge your card.";
-    default:
+    case "uncharged":
       return order.status === "confirmed"
         ? `We're about to charge ${total} to your card.`
         : `You have not been charged.${aboutHold(order, total)}`;
+    default:
+      return "We're checking with our payment provider whether your card was charged.";
   }
+}
+
+/** For an order that may have changed since it was read. It says nothing of the present, except what can't change. */
+export function aboutMoneyThen(order, readAtMs) {
+  return order.charge === "charged"
+    ? aboutMoney(order)
+    : `This was the latest at ${moment(readAtMs)}. We can't tell just now whether your card has been charged.`;
 }
 
 function aboutHold(order, total) {
   if (order.hold === "none") {
     return "";
   }
+  // The provider may have refused the release, so these promise none.
   if (isFinal(order)) {
     return order.hold === "held"
-      ? ` We're releasing the hold of ${total} on your card.`
-      : " We're releasing any hold on your card.";
+      ? ` The hold of ${total} on your card has not been released yet.`
+      : " Your card may still show a temporary hold.";
   }
   return order.hold === "held" ? ` ${total} is on hold on your card.` : " Your card may show a temporary hold.";
 }

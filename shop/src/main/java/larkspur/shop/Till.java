@@ -3,6 +3,7 @@ package larkspur.shop;
 import java.util.List;
 import java.util.Map;
 import larkspur.client.Address;
+import larkspur.client.ClientException;
 import larkspur.client.Line;
 import larkspur.client.NewOrder;
 import larkspur.client.OrderClient;
@@ -19,7 +20,7 @@ record Till(OrderClient orders) {
     /** The price is in cents. */
     record Product(String sku, String name, long price) {}
 
-    /** The key stays the same until the page has a decision, so that a second click can't buy twice. */
+    /** The key is the checkout's. The page changes it only when the shopper starts a new order, so none is bought twice. */
     record Basket(String key, List<Item> items, String name, boolean declinedCard, boolean undeliverable) {}
 
     record Item(String sku, int quantity) {}
@@ -35,7 +36,16 @@ record Till(OrderClient orders) {
                         "Springfield",
                         basket.undeliverable() ? "00000" : "12345",
                         "US"));
-        return switch (orders.place(customer, basket.key(), order)) {
+        Placement placement;
+        try {
+            placement = orders.place(customer, basket.key(), order);
+        } catch (ClientException e) {
+            if (e.problem().code().equals("key_reused")) {
+                return Json.problem(409, "Your order had already been placed, without your later changes.");
+            }
+            throw e;
+        }
+        return switch (placement) {
             case Placement.Accepted accepted ->
                 Json.of(202, Map.of("id", accepted.order().id()));
             case Placement.Refused _ ->

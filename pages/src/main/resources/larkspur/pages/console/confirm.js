@@ -8,13 +8,15 @@ export const VERBS = {
     word: "Replay",
     tone: "busy",
     jobs: "/v1/replays",
-    effect: "Each order goes on from where it stopped. Nothing is charged, reserved or shipped twice.",
+    effect:
+      "Each order goes on from where it stopped. One whose card hold has expired gets a new hold first. Nothing is charged, reserved or shipped twice.",
   },
   cancel: {
     word: "Cancel",
     tone: "bad",
     jobs: "/v1/cancellations",
-    effect: "Each stuck order's hold and stock are released, and its customer is not charged. This can't be undone.",
+    effect:
+      "Each stuck order's hold and stock are released, and it is not charged. Any other order is left alone. This can't be undone.",
   },
 };
 

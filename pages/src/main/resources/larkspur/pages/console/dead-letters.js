@@ -57,12 +57,12 @@ function propose(verb, filter) {
   const { word, jobs: path } = VERBS[verb];
   // One key for the dialog, so that pressing again after a failure completes the same job.
   const key = newKey();
-  const act = async () => {
-    await api(path, { method: "POST", body: filter, key });
+  const start = async (token) => {
+    await api(path, { method: "POST", body: { ...filter, preview: token }, key });
     [listed, jobsReadAt] = [null, 0];
   };
   return confirm(verb, `${word}: ${describe(filter).toLowerCase()}`, async () => {
-    const [{ matched }, sample] = await Promise.all([
+    const [{ matched, preview: token }, sample] = await Promise.all([
       api(`${path}?dry_run=true`, { method: "POST", body: filter }),
       lettersOf(filter, 3),
     ]);
@@ -71,8 +71,10 @@ function propose(verb, filter) {
     }
     const content = html`<p><strong>${counted(matched, "dead letter")}</strong> ${matched === 1 ? "matches" : "match"} now${matched > 1 ? ", such as" : ""}:</p>
       ${letterTable(sample.dead_letters, (letter) => html`<code>${letter.order}</code>`)}
-      <p class="quiet">The job also takes any that are parked before it starts.</p>`;
-    return { content, button: `${word} ${counted(matched, "order")}`, act };
+      <p class="quiet">The job takes only these, and leaves any that are parked later.</p>`;
+    // An order has at most one letter in each service, so across services there may be fewer orders than letters.
+    const noun = filter.service ? "order" : "dead letter";
+    return { content, button: `${word} ${counted(matched, noun)}`, act: () => start(token) };
   });
 }
 
@@ -80,7 +82,7 @@ function causeTable() {
   if (causes.total === 0) {
     return empty(
       "No dead letters.",
-      "An order is parked here when its retry budget runs out, or its message can't be handled.",
+      "An order is parked here when its retry budget runs out, its card hold expires, or its message can't be handled.",
     );
   }
   const actions = ({ service, reason }) => html`<div class="row">
@@ -88,7 +90,8 @@ function causeTable() {
     ${Object.entries(VERBS).map(([verb, { word }]) => html`<button @click=${() => propose(verb, { service, reason })}>${word}…</button>`)}
   </div>`;
   return html`${table(causes.causes, describe, {
-    Cause: (cause) => html`<strong>${label(cause.reason)}</strong>`,
+    Cause: (cause) => html`<strong>${label(cause.reason)}</strong>
+      ${cause.reason === "hold_expired" ? html`<div class="quiet small">Not charged. A replay places a new hold on the card.</div>` : ""}`,
     Service: (cause) => cause.service,
     "Dead letters": (cause) => number(cause.count),
     Actions: actions,
@@ -153,17 +156,21 @@ export const deadLetters = {
   title: "Dead letters",
 
   async read() {
-    [causes] = await Promise.all([api("/v1/dead-letters/causes"), readJobs()]);
+    try {
+      [causes] = await Promise.all([api("/v1/dead-letters/causes"), readJobs()]);
+    } catch (failure) {
+      causes = null;
+      throw failure;
+    }
     if (listed && !causes.causes.map(describe).includes(describe(listed.filter))) {
       listed = null;
     }
   },
 
   draw() {
-    return (
-      causes &&
-      html`${trouble && notice("bad", "That didn't work.", trouble)}
-      ${section("By cause", causeTable(), `${number(causes.total)} in all`)}${listed && preview(listed)}${section("Jobs", jobTable())}`
-    );
+    // The jobs stay when the letters can't be counted, since an operator may need to stop one just then.
+    return html`${trouble && notice("bad", "That didn't work.", trouble)}
+      ${causes && section("By cause", causeTable(), `${number(causes.total)} in all`)}${listed && preview(listed)}
+      ${causes || jobs.length > 0 ? section("Jobs", jobTable()) : ""}`;
   },
 };

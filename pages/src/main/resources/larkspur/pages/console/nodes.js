@@ -3,7 +3,7 @@ import { counted, label, millis, number } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
 import { badge, empty, section, table } from "./parts.js";
-import { isInService } from "./readings.js";
+import { isFailing, isInService } from "./readings.js";
 import { api } from "./session.js";
 
 /** A page after the first, which every view has anyway. */
@@ -31,6 +31,9 @@ function gate(node, provider) {
   const flying = html`<div class="quiet small">${found.down_operations.join(", ") || `${number(found.in_flight)} in flight`}</div>`;
   if (found.down_operations.length > 0) {
     return html`${badge("bad", "Closed")}${flying}`;
+  }
+  if (isFailing({ calls: found.recent_calls, failures: found.recent_failures })) {
+    return html`${badge("warn", `${number(found.recent_failures)} of ${number(found.recent_calls)} failed`)}${flying}`;
   }
   return html`${found.calls_per_second === null ? badge("good", "Open") : badge("warn", `${number(found.calls_per_second)} calls/s`)}${flying}`;
 }

@@ -92,16 +92,20 @@ export const orderSearch = {
   async read(address) {
     if (address[0]) {
       const path = pathOf(address);
-      const answer = await api(path);
+      // An answer that can't be confirmed any more is dropped, since it may say that a charged order is not.
+      const answer = await api(path).catch((failure) => {
+        found = found.path === path ? {} : found;
+        throw failure;
+      });
       if (found.path !== path || !(answer.version < found.answer.version)) {
         found = { path, answer };
       }
     }
   },
 
-  draw(_, address) {
+  draw({ silence }, address) {
     const [customer = "", id = ""] = address;
-    const answer = customer && found.path === pathOf(address) ? found.answer : null;
+    const answer = customer && !silence && found.path === pathOf(address) ? found.answer : null;
     return html`<form class="card search" role="search" @submit=${search}>
         <label class="field"><span>Customer</span>
           <input name="customer" .value=${customer} required autocomplete="off" autocapitalize="off" spellcheck="false"></label>

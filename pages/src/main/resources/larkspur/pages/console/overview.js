@@ -3,7 +3,7 @@ import { counted, label, millis, number } from "../format.js";
 import { html } from "../lit-html.js";
 import { Chart } from "./chart.js";
 import { badge, notice, section, table } from "./parts.js";
-import { alarms, isInService, PROVIDERS, provider } from "./readings.js";
+import { alarms, isFailing, isInService, PROVIDERS, provider } from "./readings.js";
 
 const orders = new Chart(
   [
@@ -29,15 +29,20 @@ const backlog = new Chart(
   4,
 );
 
-function attention(cluster) {
-  const found = alarms(cluster);
+function attention({ cluster, readings, silence }) {
+  const found = alarms(cluster, readings.stalledSeconds);
   if (found.length === 0) {
     const nodes = counted(cluster.nodes.filter(isInService).length, "node");
-    return notice(
-      "good",
-      "Nothing needs attention.",
-      `Every shard and ${cluster.next_cursor ? "the first " : ""}${nodes} answered, and no provider is known to be down.`,
-    );
+    if (silence) {
+      return notice("plain", "The state of the cluster is unknown.", "This console has lost touch with its node.");
+    }
+    return cluster.next_cursor
+      ? notice("plain", `No alarm from the shards or the first ${nodes}.`, "The other nodes are not watched here.")
+      : notice(
+          "good",
+          "Nothing needs attention.",
+          `Every shard and ${nodes} answered, and no provider is known to be failing.`,
+        );
   }
   return found.map(({ tone, headline, detail, view }) =>
     notice(tone, headline, html`${detail} ${view ? html`<a href="#/${view}">See ${view.replace("-", " ")}</a>` : ""}`),
@@ -56,6 +61,12 @@ function providers(cluster) {
       if (row.closed > 0) {
         return badge("bad", `Closed on ${row.closed} of ${row.gates}`);
       }
+      if (row.gates === 0) {
+        return "–";
+      }
+      if (isFailing(row)) {
+        return badge("warn", "Open, calls failing");
+      }
       return row.limited > 0 ? badge("warn", `Limited on ${row.limited} of ${row.gates}`) : badge("good", "Open");
     },
     "Held back": (row) => row.operations.join(", ") || "–",
@@ -66,15 +77,21 @@ function providers(cluster) {
 export const overview = {
   title: "Overview",
 
-  draw({ cluster, readings: { points, latest } }) {
+  draw(state) {
+    const {
+      cluster,
+      readings: { points, latest },
+    } = state;
     const totals = cluster.backlog;
+    const whole = totals.unanswered_shards.length === 0;
+    const ifWhole = (detail) => (whole ? detail : "Unknown until every shard answers");
     const perSecond = (rate) => html`${number(rate)}<small> /s</small>`;
-    return html`<div class="stack alarms">${attention(cluster)}</div>
+    return html`<div class="stack alarms">${attention(state)}</div>
       <dl class="figures">
-        ${figure("Accepted", perSecond(latest.accepted), `${number(totals.accepted)} in all`)}
-        ${figure("Settled", perSecond(latest.settled), `${number(totals.settled)} in all`)}
-        ${figure("Accept p99", millis(latest.acceptP99), latest.acceptP50 == null ? "No orders just now" : `Half within ${millis(latest.acceptP50)}`)}
-        ${figure("Backlog", number(totals.moving + totals.stuck), `${number(totals.stuck)} stuck · limit\u00a0${number(totals.limit)}`)}
+        ${figure("Accepted", perSecond(latest.accepted), ifWhole(`${number(totals.accepted)} in all`))}
+        ${figure("Settled", perSecond(latest.settled), ifWhole(`${number(totals.settled)} in all`))}
+        ${figure("Accept p99", millis(latest.acceptP99), latest.acceptP50 == null ? "None accepted just now" : `Half within ${millis(latest.acceptP50)}`)}
+        ${figure("Backlog", number(whole ? totals.moving + totals.stuck : null), ifWhole(`${number(totals.stuck)} stuck · limit\u00a0${number(totals.limit)}`))}
       </dl>
       <div class="charts">
         ${section("Orders", orders.showing(points), "a second")}

@@ -2,6 +2,10 @@
 import { counted, number } from "../format.js";
 
 export const SPAN_S = 300;
+/** A healthy provider drops the odd call, and a retry hides that. From this share on, shoppers notice. */
+const FAILING_SHARE = 0.01;
+/** A healthy order settles in about a second, and a failed call's first retries come well within this time. */
+const STALLED_AFTER_S = 20;
 
 /** One request asks every shard and up to 100 nodes. This keeps it to about 50 such messages a second, at any size. */
 export function pollIntervalMs(nodes, shards) {
@@ -13,6 +17,13 @@ export class Readings {
   points = [];
   /** The last answer that every shard gave. Sums over fewer shards would look like a fall, and then like a burst. */
   #whole = null;
+
+  /** The time since which orders have been moving and none has settled, or null. */
+  #stalledSince = null;
+
+  get stalledSeconds() {
+    return this.#stalledSince === null ? 0 : this.latest.seconds - this.#stalledSince;
+  }
 
   get latest() {
     return this.points.at(-1) ?? {};
@@ -35,6 +46,9 @@ export class Readings {
       acceptP99: latency.accept.p99_ms,
       readP99: latency.read.p99_ms,
     });
+    const stalled =
+      before && before.backlog.moving > 0 && backlog.moving > 0 && backlog.settled === before.backlog.settled;
+    this.#stalledSince = stalled ? (this.#stalledSince ?? before.seconds) : null;
     this.#whole = whole ? { seconds, backlog } : this.#whole;
   }
 
@@ -42,6 +56,7 @@ export class Readings {
   addGap(seconds) {
     this.#append({ seconds });
     this.#whole = null;
+    this.#stalledSince = null;
   }
 
   #append(point) {
@@ -64,14 +79,23 @@ export function provider(cluster, name) {
     operations: [...new Set(closed.flatMap((gate) => gate.down_operations))].sort(),
     limited: gates.filter((gate) => gate.calls_per_second !== null).length,
     inFlight: gates.reduce((sum, gate) => sum + gate.in_flight, 0),
+    calls: gates.reduce((sum, gate) => sum + gate.recent_calls, 0),
+    failures: gates.reduce((sum, gate) => sum + gate.recent_failures, 0),
   };
+}
+
+/** A gate closes only after many orders in a row have failed on its node, which a quiet shop never has. */
+export function isFailing({ calls, failures }) {
+  return failures > 0 && failures >= FAILING_SHARE * calls;
 }
 
 export const PROVIDERS = { payment: "The payment provider", warehouse: "The warehouse" };
 
 /** What needs attention, the worst first. */
-export function alarms(cluster) {
+export function alarms(cluster, stalledSeconds = 0) {
   const { backlog, feed, moves } = cluster;
+  const parked = (backlog.at_least ?? backlog).dead_letters;
+  const behind = cluster.nodes.filter((node) => isInService(node) && node.up && node.ready === false);
   const silent = cluster.nodes.filter((node) => isInService(node) && !node.up).map((node) => node.id);
   const lacking = moves.degraded + moves.repairing;
   // Stuck orders count toward the limit only while their provider is down.
@@ -84,7 +108,7 @@ export function alarms(cluster) {
     backlog.unanswered_shards.length > 0,
     "bad",
     `${counted(backlog.unanswered_shards.length, "shard")} did not answer.`,
-    "Their customers may be unable to order, and the totals leave them out.",
+    "Their customers may be unable to order, and the totals are unknown.",
     "nodes",
   );
   raise(
@@ -94,14 +118,27 @@ export function alarms(cluster) {
     "Past it, new orders are refused.",
   );
   for (const [name, title] of Object.entries(PROVIDERS)) {
-    const { gates, closed, operations } = provider(cluster, name);
+    const { gates, closed, operations, calls, failures } = provider(cluster, name);
     raise(
       closed > 0,
       "bad",
       `${title} is down.`,
       `Calls to ${operations.join(", ")} are held back on ${closed} of ${counted(gates, "node")}. Orders wait for it, up to their retry budget.`,
     );
+    raise(
+      closed === 0 && isFailing({ calls, failures }),
+      2 * failures >= calls ? "bad" : "warn",
+      `${title} has failed ${number(failures)} of ${counted(calls, "call")} in the last 90 s.`,
+      "Those orders are tried again, up to their retry budget.",
+      "nodes",
+    );
   }
+  raise(
+    stalledSeconds >= STALLED_AFTER_S,
+    "warn",
+    `No order has settled for ${number(stalledSeconds)} s, with ${number(backlog.moving)} waiting.`,
+    "",
+  );
   raise(
     feed.lag_ms > 60_000,
     "warn",
@@ -116,6 +153,13 @@ export function alarms(cluster) {
     "nodes",
   );
   raise(
+    behind.length > 0,
+    "warn",
+    behind.length === 1 ? `Node ${behind[0].id} is catching up.` : `${behind.length} nodes are catching up.`,
+    "Stop no other node.",
+    "nodes",
+  );
+  raise(
     lacking > 0,
     "warn",
     `A copy is missing in ${counted(lacking, "group")}.`,
@@ -123,11 +167,11 @@ export function alarms(cluster) {
     "nodes",
   );
   raise(
-    backlog.dead_letters > 0,
+    parked > 0,
     "warn",
-    `${counted(backlog.dead_letters, "dead letter")} to replay or cancel.`,
+    `${backlog.at_least ? "At least " : ""}${counted(parked, "dead letter")} to replay or cancel.`,
     "",
     "dead-letters",
   );
-  return found;
+  return found.sort((a, b) => (b.tone === "bad") - (a.tone === "bad"));
 }

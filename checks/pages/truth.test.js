@@ -1,0 +1,203 @@
+// The pages say no more than they know, and do no more than they showed.
+import assert from "node:assert/strict";
+import { after, afterEach, before, describe, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, sees, until } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const ALL_CLEAR = "Nothing needs attention";
+const UNCHARGED = "You have not been charged";
+
+const browser = new Browser();
+const showing = (scope, text) => scope.getByText(text).count();
+
+before(() => browser.start());
+after(() => browser.stop());
+
+describe("with a long retry budget", () => {
+  const cluster = new Cluster(200);
+
+  before(() => cluster.start());
+  afterEach(() => Promise.all([browser.closePages(), cluster.setFaults("payment", [])]));
+  after(() => cluster.remove());
+
+  async function openShop() {
+    const shop = await browser.open(cluster.file.shop_url);
+    await sees(shop.frameLocator("iframe"), "No orders yet.");
+    const [{ value: guest }] = await shop.context().cookies();
+    return { shop, orders: async () => (await cluster.ask(`/v1/customers/${guest}/orders`)).orders };
+  }
+
+  /** Clicks where the order button is, whatever its state, and waits for any order that this sends. */
+  async function pressAgain(shop) {
+    let sent = null;
+    shop.on("request", (request) => {
+      sent = request.method() === "POST" ? request : sent;
+    });
+    await button(shop, "Place order").click({ force: true });
+    await shop.evaluate(() => fetch("/api/products"));
+    await sent?.response();
+  }
+
+  test("the shop buys once for a second click or a reload, and again only for a new order", async () => {
+    const { shop, orders } = await openShop();
+    await button(shop, "Place order").click();
+    await sees(shop, "Order placed.");
+    await pressAgain(shop);
+    assert.equal((await orders()).length, 1);
+
+    await shop.reload();
+    await pressAgain(shop);
+    assert.equal((await orders()).length, 1);
+    await inspect(shop, "shop-placed");
+
+    await button(shop, "Start a new order").click();
+    await button(shop, "Place order").click();
+    await sees(shop, "Order placed.");
+    assert.equal((await orders()).length, 2);
+  });
+
+  test("the shop buys once when the answer is lost, even after a reload and a change of basket", async () => {
+    const { shop, orders } = await openShop();
+    await shop.route("**/api/orders", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+    await button(shop, "Place order").click();
+    await until(async () => (await orders()).length === 1);
+
+    await shop.reload();
+    await button(shop, "One more: Jasmine tea").click();
+    await pressAgain(shop);
+    assert.equal((await orders()).length, 1);
+    await sees(shop, "had already been placed, without your later changes");
+  });
+
+  test("the console reports ten failing orders of ten, which are too few to close a gate", async () => {
+    const page = await openConsole(browser, cluster, 0, DESKTOP);
+    await sees(page, ALL_CLEAR);
+    await cluster.setFaults("payment", [{ fault: "refuse" }]);
+    await Promise.all(Array.from({ length: 10 }, (_, n) => cluster.place(`few-${n}`)));
+
+    await sees(page, /The payment provider has failed \d+ of \d+ calls/);
+    assert.equal(await showing(page, ALL_CLEAR), 0);
+    assert.match(await cluster.run("status"), /\d+ of \d+ calls failed/);
+    await inspect(page, "console-failing");
+  });
+
+  test("all of 15 open orders are kept up to date, and none reads uncharged while the node is out of reach", async () => {
+    await cluster.setFaults("payment", [{ fault: "refuse" }]);
+    for (let n = 0; n < 15; n++) {
+      await cluster.place("many");
+    }
+    const page = await browser.open(`${cluster.url(2)}/orders#token=${cluster.token("many")}`, PHONE);
+    await button(page, "Show older orders").tap();
+    await until(async () => (await showing(page, UNCHARGED)) === 15);
+
+    // The newest ten stay open, so that the oldest five are never among those that are followed.
+    const { orders } = await cluster.ask("/v1/customers/many/orders");
+    const newest = orders.slice(0, 10);
+    await page.route("**/orders?*", (route) => route.fulfill({ json: { orders: newest, next_cursor: "more" } }));
+    for (const order of newest) {
+      await page.route(`**/orders/${order.id}*`, (route) =>
+        setTimeout(1000).then(() => route.fulfill({ json: order })),
+      );
+    }
+    await cluster.setFaults("payment", []);
+    for (let index = 10; index < 15; index++) {
+      await sees(page.getByRole("article").nth(index), "You were charged $39.98.");
+    }
+
+    await page.route("**/v1/**", (route) => route.abort());
+    await sees(page, "We can't reach the shop just now.");
+    assert.equal(await showing(page, UNCHARGED), 0);
+    assert.equal(await showing(page, "You were charged"), 5);
+    await inspect(page, "orders-stale");
+  });
+
+  test("an expired hold and a charge that is being checked have words of their own", async () => {
+    const order = await cluster.place("wanda");
+    const stuck = { ...order, status: "stuck", step: "stock", hold: "unknown" };
+    const orders = [
+      { ...stuck, id: "expired", reason: "hold_expired" },
+      { ...stuck, id: "checked", status: "pending", charge: "unknown" },
+    ];
+    const page = await browser.open("about:blank", PHONE);
+    await page.route("**/orders?*", (route) => route.fulfill({ json: { orders, next_cursor: null } }));
+    await page.route("**/orders/*", () => {});
+    await page.goto(`${cluster.url(2)}/orders#token=${cluster.token("wanda")}`);
+
+    await sees(page, /longer than a hold on your card lasts.*new hold/);
+    await sees(page, "whether your card was charged");
+    assert.equal(await showing(page, UNCHARGED), 1);
+    await inspect(page, "orders-checking");
+  });
+});
+
+describe("with a short retry budget", () => {
+  const cluster = new Cluster(400);
+
+  before(() => cluster.start("--retry-budget=1s"));
+  afterEach(() => browser.closePages());
+  after(() => cluster.remove());
+
+  const backlog = async () => (await cluster.status()).backlog;
+
+  async function park(count) {
+    const wanted = (await backlog()).stuck + count;
+    await Promise.all(Array.from({ length: count }, (_, n) => cluster.place(`parked-${n}`)));
+    await until(async () => (await backlog()).stuck === wanted);
+  }
+
+  // It comes first, while no failure has raised an alarm.
+  test("the console gives no all-clear while its own node is frozen", async () => {
+    const page = await openConsole(browser, cluster, 0, DESKTOP);
+    await sees(page, ALL_CLEAR);
+    const { pid } = cluster.file.nodes[0];
+    process.kill(pid, "SIGSTOP");
+    try {
+      await sees(page, "What you see is from");
+      assert.equal(await showing(page, ALL_CLEAR), 0);
+      await inspect(page, "console-offline");
+    } finally {
+      process.kill(pid, "SIGCONT");
+    }
+    await sees(page, ALL_CLEAR);
+  });
+
+  test("the console cancels only what its dialog counted", async () => {
+    await cluster.setFaults("payment", [{ fault: "refuse", operation: "authorize" }]);
+    await park(2);
+    const page = await openConsole(browser, cluster, 0, DESKTOP);
+    await link(page, "Dead letters").click();
+    await button(page, "Cancel…").click();
+    await button(page, "Cancel 2 orders").waitFor();
+    await park(5);
+    await inspect(page, "preview-overtaken");
+
+    await button(page, "Cancel 2 orders").click();
+    const job = page.getByRole("row", { name: /Cancel.*Finished/ });
+    assert.match(await job.textContent(), /2 of 2/);
+    assert.equal((await backlog()).stuck, 5);
+  });
+
+  test("the command line cancels only what it asked about", async () => {
+    await park(1);
+    const { stuck } = await backlog();
+    const printed = await cluster.runAnswering(["dead-letters", "cancel", "--all"], () => park(3).then(() => "y"));
+
+    assert.match(printed, new RegExp(`finished: ${stuck} of ${stuck} done`));
+    assert.equal((await backlog()).stuck, 3);
+  });
+
+  test("nothing shows a backlog of 0 while shards don't answer", async () => {
+    const page = await openConsole(browser, cluster, 1, DESKTOP);
+    for (const node of [0, 2]) {
+      process.kill(cluster.file.nodes[node].pid, "SIGKILL");
+    }
+    await sees(page, "3 shards did not answer.");
+    assert.match(await page.locator(".figures .card").last().textContent(), /^Backlog–Unknown/);
+    await inspect(page, "console-no-shards");
+    assert.equal((await backlog()).stuck, null);
+    assert.match(await cluster.run("status"), /Backlog: \? moving and \? stuck/);
+  });
+});
+
+test("no page failed", () => assert.deepEqual(browser.errors, []));
