@@ -66,7 +66,10 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--retry-budget", paramLabel = "TIME", description = "Until an order is stuck. Default: 15m.")
     private @Nullable String retryBudget;
 
-    @Option(names = "--key-window", paramLabel = "TIME", description = "Idempotency keys' lifetime. Default: 24h.")
+    @Option(
+            names = "--key-window",
+            paramLabel = "TIME",
+            description = "How long a key outlasts its order's archiving. Default: 24h.")
     private @Nullable String keyWindow;
 
     @Option(

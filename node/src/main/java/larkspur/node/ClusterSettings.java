@@ -22,7 +22,7 @@ import larkspur.platform.Buckets;
  * @param peers where the founders are reached by other nodes, as HOST:PORT
  * @param serviceNodes confines a service to these founders, and to nodes that join for it
  * @param backlogLimit unsettled orders in the whole cluster
- * @param keyWindow how long a client's idempotency key is remembered
+ * @param keyWindow how long a client's idempotency key is remembered after its order has been archived
  * @param callTimeout how long a call to a provider may take before its outcome counts as unknown
  * @param repairAfter how long a node may be silent before its replicas are rebuilt elsewhere
  */

@@ -120,7 +120,8 @@ final class FounderOptions {
             names = "--key-window",
             defaultValue = "24h",
             paramLabel = "TIME",
-            description = "How long an idempotency key is remembered (default: ${DEFAULT-VALUE}).")
+            description =
+                    "How long an idempotency key is remembered after its order has been archived (default: ${DEFAULT-VALUE}).")
     Duration keyWindow;
 
     @Option(

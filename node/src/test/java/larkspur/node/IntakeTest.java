@@ -146,20 +146,6 @@ class IntakeTest {
     }
 
     @Test
-    void aKeyOutlastsItsOrderByAWindowWhateverTheTimeOfDay() {
-        Order finished = bench.place("finished");
-        bench.payment.answer("declined");
-        Order open = bench.place("open");
-        bench.wallMillis += Duration.ofDays(30).toMillis();
-        passWindow();
-        assertThat(bench.place("finished").getId()).isEqualTo(finished.getId());
-        passWindow();
-        assertThat(bench.place("finished").getId()).isNotEqualTo(finished.getId());
-        passWindow();
-        assertThat(bench.place("open").getId()).isEqualTo(open.getId());
-    }
-
-    @Test
     void pagesGoFromNewestToOldestEvenIfTheClockIsSetBack() {
         List<String> ids = new ArrayList<>();
         for (int i = 0; i < 7; i++) {
@@ -520,11 +506,6 @@ class IntakeTest {
                 .caller()
                 .onOutage(bench.payment, clock.setOrigin(bench.wallMillis).build());
         bench.deliverAll();
-    }
-
-    private void passWindow() {
-        bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis();
-        bench.upkeep();
     }
 
     private Reply list(String cursor) {

@@ -104,7 +104,7 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("CFHPTabdefjknopst");
+                .isEqualTo("CFHPTabdejknopst");
         calls.clear();
         troubles.clear();
         settle(rows);
@@ -160,7 +160,8 @@ class StoredFormatsTest {
                         "payment PROCESSING_ERROR",
                         "payment PROVIDER_REFUSED");
         startJob("the-rest", "");
-        node.run(Duration.ofMinutes(2));
+        // Long enough for any key to expire that can.
+        node.run(LoneNode.KEY_WINDOW.multipliedBy(3));
 
         assertThat(SETTLED.lines()
                         .map(line -> describe(line.split(" ", -1)[0]) + "\n")

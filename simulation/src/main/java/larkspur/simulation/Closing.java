@@ -57,6 +57,9 @@ final class Closing {
             unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         }
         failures.addAll(unfinished);
+        if (world.fleet.leaders().hasKeysWithoutOrders()) {
+            failures.add("Some keys of archived orders will never expire");
+        }
     }
 
     /** A job leaves no trace between its steps, so only its own word tells that it is over. */

@@ -33,8 +33,8 @@ final class Leaders {
             Map.of('O', "outbox batches", 'T', "tasks", 'F', "events to try again", 'l', "events for archived orders"));
 
     /** Tables that hold something only while an order is unfinished. */
-    static final SortedMap<Character, String> UNFINISHED = new TreeMap<>(
-            Map.of('P', "parked events", 's', "rows of a step", 'k', "keys of open orders", 'd', "dead letters"));
+    static final SortedMap<Character, String> UNFINISHED =
+            new TreeMap<>(Map.of('P', "parked events", 's', "rows of a step", 'd', "dead letters"));
 
     private static final class Term implements Store.Leader {
         final int number;
@@ -159,6 +159,12 @@ final class Leaders {
             }
         }
         return rows;
+    }
+
+    /** Whether more keys are kept from expiring than there are orders on the nodes. */
+    boolean hasKeysWithoutOrders() {
+        SortedMap<Character, Integer> rows = rows();
+        return rows.getOrDefault('k', 0) > rows.getOrDefault('o', 0);
     }
 
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */

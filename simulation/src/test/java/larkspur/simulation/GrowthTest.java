@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import larkspur.load.v1.Exchange;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
@@ -12,46 +13,82 @@ import org.junit.jupiter.api.Test;
 /** The workload steady, scaled down. It counts rows and log files; bench/dead-letters weighs RocksDB and the heap. */
 class GrowthTest {
     private static final int WINDOW_SECONDS = 8;
-    private static final int KEYS_A_WINDOW = WINDOW_SECONDS * Shop.ORDERS_A_SECOND;
+    private static final int ARCHIVE_AFTER_SECONDS = 2;
+    /** The simulated archive's batches are so small that it can't keep up with a sale, so with it orders come in bursts. */
+    private static final int BURST_SECONDS = 2;
+
+    private static final int KEYS_A_BURST = BURST_SECONDS * Shop.ORDERS_A_SECOND;
 
     private static final char ORDERS = 'o';
-    private static final char FINISHED_ORDERS_KEYS = 'f';
+    private static final char KEYS = 'k';
+    private static final char ARCHIVED_ORDERS_KEYS = 'f';
+    /** The archive's slices, which stand for a dozen orders each here, and for half a million on a real node. */
+    private static final char SLICES = 'x';
     /** The row with the inbox's marks. */
     private static final char INBOX = 'H';
 
     @Test
-    void everythingButTheOrdersLevelsOff() {
+    void withNoArchiveOnlyOrdersAndTheirKeysGrow() {
         Shop.run(shop -> {
-            shop.world.fleet.setKeyWindow(Duration.ofSeconds(WINDOW_SECONDS));
-            shop.awaitNodes();
-            Exchange oldest = shop.sell(1).getFirst();
+            Exchange oldest = start(shop);
             Map<Character, Integer> early = rowsAtRest(shop);
             assertThat(early.get(INBOX)).isPositive();
-
-            Exchange recent = oldest;
             for (int window = 0; window < 6; window++) {
-                recent = shop.sell(WINDOW_SECONDS).getLast();
-                assertThat(shop.world.fleet.leaders().rows().get(FINISHED_ORDERS_KEYS))
-                        .isBetween(KEYS_A_WINDOW * 9 / 10, 2 * KEYS_A_WINDOW);
+                shop.sell(WINDOW_SECONDS);
                 // The run fills over 200 segments. Those beyond the kept ones wait for a checkpoint.
                 assertThat(shop.world.fleet.cluster().disk(0).list("log"))
                         .hasSizeLessThan(2 * SimulatedCluster.SMALL.keptSegments());
             }
-            shop.idle(WINDOW_SECONDS - 1);
-            Exchange.Builder again =
-                    Exchange.newBuilder().setCustomer(recent.getCustomer()).setPlace(recent.getPlace());
-            assertThat(shop.ask(again).getOrders(0).getId())
-                    .isEqualTo(recent.getOrders(0).getId());
+            assertSameOrder(shop, oldest);
 
-            early.put(ORDERS, (int) shop.backlog("accepted"));
-            assertThat(rowsAtRest(shop)).isEqualTo(early).doesNotContainKey(FINISHED_ORDERS_KEYS);
+            int accepted = (int) shop.backlog("accepted");
+            early.putAll(Map.of(ORDERS, accepted, KEYS, accepted));
+            assertThat(rowsAtRest(shop)).isEqualTo(early).doesNotContainKey(ARCHIVED_ORDERS_KEYS);
+            assertSameOrder(shop, oldest);
+        });
+    }
+
+    @Test
+    void withAnArchiveKeysFollowTheirOrdersAWindowLater() {
+        Shop.run(shop -> {
+            shop.world.vaults.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
+            Exchange oldest = start(shop);
+            Map<Character, Integer> early = rowsAtRest(shop);
+            for (int burst = 0; burst < 4; burst++) {
+                Exchange recent = shop.sell(BURST_SECONDS).getLast();
+                // Until a second before the burst's first key may expire, and then its last.
+                shop.idle(ARCHIVE_AFTER_SECONDS + WINDOW_SECONDS - BURST_SECONDS - 1);
+                Map<Character, Integer> rows = shop.world.fleet.leaders().rows();
+                assertThat(rows).doesNotContainKeys(ORDERS, KEYS);
+                assertThat(rows.get(ARCHIVED_ORDERS_KEYS)).isBetween(KEYS_A_BURST, 2 * KEYS_A_BURST);
+                shop.idle(BURST_SECONDS);
+                assertSameOrder(shop, recent);
+            }
+
+            Map<Character, Integer> late = rowsAtRest(shop);
+            early.put(SLICES, late.get(SLICES));
+            assertThat(late).isEqualTo(early).doesNotContainKeys(ORDERS, KEYS, ARCHIVED_ORDERS_KEYS);
             assertThat(shop.read(List.of(oldest)).getFirst().getCharge()).isEqualTo("charged");
         });
     }
 
+    /** Returns the first order's request. */
+    private static Exchange start(Shop shop) {
+        shop.world.fleet.setKeyWindow(Duration.ofSeconds(WINDOW_SECONDS));
+        shop.awaitNodes();
+        return shop.sell(1).getFirst();
+    }
+
+    private static void assertSameOrder(Shop shop, Exchange placed) {
+        Exchange.Builder again =
+                Exchange.newBuilder().setCustomer(placed.getCustomer()).setPlace(placed.getPlace());
+        assertThat(shop.ask(again).getOrders(0).getId())
+                .isEqualTo(placed.getOrders(0).getId());
+    }
+
     /** Once the last key has expired. */
     private static Map<Character, Integer> rowsAtRest(Shop shop) {
-        shop.idle(2 * WINDOW_SECONDS + 1);
+        shop.idle(2 * (ARCHIVE_AFTER_SECONDS + WINDOW_SECONDS) + 1);
         return shop.world.fleet.leaders().rows();
     }
 }

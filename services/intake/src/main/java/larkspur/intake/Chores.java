@@ -74,8 +74,9 @@ final class Chores {
                 return false;
             }
             if (Backlogs.isFinished(row) && StoredOrder.acceptedAt(new OrderRef(key), row) <= dueMillis) {
-                gathered.addCopies(
-                        Copy.newBuilder().setKey(key).setRow(row.toByteString()).setVersion(row.getVersion()));
+                // The archive learns nothing of idempotency keys.
+                ByteString copy = row.toBuilder().clearKeyDigest().build().toByteString();
+                gathered.addCopies(Copy.newBuilder().setKey(key).setRow(copy).setVersion(row.getVersion()));
                 work.bytes += row.getSerializedSize();
             }
             return true;
@@ -89,6 +90,7 @@ final class Chores {
             OrderRow row = StoredOrder.ORDERS.get(tx, copy.getKey());
             if (row != null && row.getVersion() == copy.getVersion()) {
                 StoredOrder.ORDERS.delete(tx, copy.getKey());
+                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
             }
         }
     }
@@ -97,7 +99,7 @@ final class Chores {
         return Math.ceilDiv((long) shard * Buckets.COUNT, shards);
     }
 
-    private static ByteString startOf(long bucket) {
+    static ByteString startOf(long bucket) {
         return bucket < Buckets.COUNT ? Bytes.of(bucket).substring(Long.BYTES - Short.BYTES) : Shelves.END;
     }
 }

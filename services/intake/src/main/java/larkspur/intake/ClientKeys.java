@@ -6,27 +6,20 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
-import java.util.Objects;
 import larkspur.events.OrderRef;
-import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
-import larkspur.rules.Bytes;
-import larkspur.rules.Cell;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Clients' idempotency keys. An open order's key never expires. When the order is final its key moves to the current epoch,
- * and a whole epoch is dropped at once, so a key lasts between one and two windows more. Epochs follow the store's elapsed
- * time, which a stepped clock can't hurry.
+ * Clients' idempotency keys. A key never expires while its order is on the nodes. When the order leaves for the archive, the key
+ * moves to the {@link KeyEpochs}.
  */
 final class ClientKeys {
-    private static final Table<KeyRow> OPEN = new Table<>('k', KeyRow.getDefaultInstance());
-    private static final Table<KeyRow> CLOSED = new Table<>('f', KeyRow.getDefaultInstance());
-    private static final Cell<KeyEpoch> EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());
+    private static final Table<KeyRow> KEYS = new Table<>('k', KeyRow.getDefaultInstance());
     private static final int DIGEST_BYTES = 14;
     /** Finding one costs more than using it. */
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(ClientKeys::sha256);
@@ -49,16 +42,12 @@ final class ClientKeys {
     }
 
     static @Nullable KeyRow find(Transaction tx, Key key) {
-        KeyRow row = OPEN.get(tx, key.row());
-        long epoch = epoch(tx).getNumber();
-        for (long kept = epoch; row == null && kept >= Math.max(0, epoch - 1); kept--) {
-            row = CLOSED.get(tx, Bytes.of(kept).concat(key.row()));
-        }
-        return row;
+        KeyRow row = KEYS.get(tx, key.row());
+        return row != null ? row : KeyEpochs.find(tx, key.row());
     }
 
     static void open(Transaction tx, Key key, long stamp) {
-        OPEN.insert(
+        KEYS.insert(
                 tx,
                 key.row(),
                 KeyRow.newBuilder()
@@ -67,30 +56,35 @@ final class ClientKeys {
                         .build());
     }
 
-    static void close(Transaction tx, ByteString key) {
-        KeyRow row = Objects.requireNonNull(OPEN.get(tx, key), "an open order has no key");
-        OPEN.delete(tx, key);
-        CLOSED.insert(tx, Bytes.of(epoch(tx).getNumber()).concat(key), row);
+    /** What a final order keeps of its key's name. The rest is the bucket, with which the order's own name begins. */
+    static ByteString digestOf(ByteString name) {
+        return name.substring(Short.BYTES);
     }
 
-    static void expire(Transaction tx, Duration window) {
-        KeyEpoch epoch = epoch(tx);
-        if (tx.elapsedMillis() - epoch.getBeganElapsedMillis() < window.toMillis()) {
-            return;
+    /**
+     * Starts the window of the key of an order that is leaving the nodes. An order that came back from the archive has no key here
+     * any more, and the same key may belong to a newer order by now.
+     */
+    static void retire(Transaction tx, OrderRef order, ByteString digest) {
+        ByteString name = order.key().substring(0, Short.BYTES).concat(digest);
+        KeyRow row = KEYS.get(tx, name);
+        if (row != null && row.getStamp() == order.stamp()) {
+            KEYS.delete(tx, name);
+            KeyEpochs.add(tx, name, row);
         }
-        if (epoch.getNumber() > 0) {
-            CLOSED.deleteAll(tx, Bytes.of(epoch.getNumber() - 1));
-        }
-        EPOCH.set(
-                tx,
-                KeyEpoch.newBuilder()
-                        .setNumber(epoch.getNumber() + 1)
-                        .setBeganElapsedMillis(tx.elapsedMillis())
-                        .build());
     }
 
-    private static KeyEpoch epoch(Transaction tx) {
-        return EPOCH.get(tx);
+    /** Takes a key back from the current epoch, since its order is on the nodes. */
+    static void reinstate(Transaction tx, OrderRef order, OrderRow stored, ByteString name) {
+        KeyRow row = KeyEpochs.take(tx, name);
+        if (row != null) {
+            KEYS.put(tx, name, row.toBuilder().clearMayExpire().build());
+            // The version stays, since neither a reader nor the archive sees the digest.
+            StoredOrder.ORDERS.put(
+                    tx,
+                    order.key(),
+                    stored.toBuilder().setKeyDigest(digestOf(name)).build());
+        }
     }
 
     private static MessageDigest sha256() {

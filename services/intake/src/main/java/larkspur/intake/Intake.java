@@ -39,7 +39,7 @@ public final class Intake implements Answerer<Request, Reply> {
      * Makes the rules for every shard.
      *
      * @param backlogLimit the cluster's, which the shards divide among them
-     * @param keyWindow how long after an order is final its key is remembered, at least
+     * @param keyWindow how long after an order is archived its key is remembered, at least
      * @param retryBudget how long each step may fail before its order is stuck
      * @param shortOfDisk whether a shard must take no more orders
      * @param onShortage told several times a second of a shard that should borrow backlog allowance. It is only a hint
@@ -109,7 +109,10 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public boolean upkeep(Transactions store) {
         store.attempt(tx -> {
-            ClientKeys.expire(tx, keyWindow);
+            KeyEpochs.expire(tx, keyWindow);
+            return true;
+        });
+        store.attempt(tx -> {
             FeedOutbox.turn(tx, feed);
             loans.shortage(tx).ifPresent(onShortage);
             return true;

@@ -119,7 +119,7 @@ final class StoredOrder {
         Attempts.settle(tx, ref, next);
         change.accept(next);
         if (isFinal(next.getStatus()) && next.hasOpen()) {
-            ClientKeys.close(tx, next.getOpen().getKey());
+            next.setKeyDigest(ClientKeys.digestOf(next.getOpen().getKey()));
             next.setOwedHoldExpiresAt(next.getOpen().getHoldExpiresAt())
                     .clearOpen()
                     .setStep(Step.DONE);

@@ -1,0 +1,170 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import larkspur.events.OrderRef;
+import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.ChoreResult;
+import larkspur.intake.v1.Copies;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.Gather;
+import larkspur.intake.v1.Gathered;
+import larkspur.intake.v1.KeyEpoch;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Shelve;
+import larkspur.rules.Bytes;
+import larkspur.rules.Cell;
+import larkspur.rules.Table;
+import org.junit.jupiter.api.Test;
+
+/** How long a client's idempotency key lasts. */
+class ClientKeysTest {
+    private static final Table<OrderRow> ORDERS = new Table<>('o', OrderRow.getDefaultInstance());
+    private static final Cell<KeyEpoch> EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());
+    /** Enough upkeep to check an epoch against every bucket. */
+    private static final int BEATS = 300;
+
+    private final RulesBench bench = new RulesBench(1, 10_000);
+
+    @Test
+    void aKeyLastsWhileItsOrderIsOnTheNodes() {
+        Order finished = finish("finished");
+        Order open = bench.place("open");
+        passWindows(5);
+
+        assertThat(bench.place("finished").getId()).isEqualTo(finished.getId());
+        assertThat(bench.place("open").getId()).isEqualTo(open.getId());
+        assertThat(bench.place("ada", "finished", "tok_other").getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+    }
+
+    @Test
+    void itOutlastsTheArchivingByAWindowWhateverTheTimeOfDay() {
+        Order order = finish("key");
+        passWindows(3);
+        bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis() - 1;
+        archive(order);
+        bench.wallMillis += Duration.ofDays(30).toMillis();
+        passMillis(1);
+        passMillis(RulesBench.KEY_WINDOW.toMillis() - 1);
+        assertLeadsToArchive("key", order);
+
+        passMillis(1);
+        assertThat(rowsOf('k') + rowsOf('f')).isZero();
+        assertThat(bench.place("key").getId()).isNotEmpty().isNotEqualTo(order.getId());
+    }
+
+    @Test
+    void anOrderThatIsArchivedAgainLeavesANewerOrderItsKey() {
+        Order first = finish("key");
+        OrderRow withDigest = ORDERS.get(bench.intake, keyOf(first));
+        OrderRow copy = Bytes.decode(OrderRow.parser(), archive(first).getRow());
+        assertThat(copy).isEqualTo(withDigest.toBuilder().clearKeyDigest().build());
+        passWindows(2);
+        Order second = finish("key");
+
+        // Release 0.1.0 copies the digest too, if it leads during an upgrade.
+        for (OrderRow restored : List.of(copy, withDigest)) {
+            ORDERS.put(bench.intake, keyOf(first), restored);
+            archive(first);
+            passWindows(3);
+            assertThat(bench.place("key").getId()).isEqualTo(second.getId());
+        }
+    }
+
+    @Test
+    void keysThatTheEarlierReleaseFiledLastUntilTheirOrdersAreArchivedToo() {
+        passWindows(1);
+        // One customer has more orders than one step of the check reads.
+        List<Order> orders =
+                IntStream.range(0, 2500).mapToObj(i -> finish("key" + i)).toList();
+        fileKeysAsTheEarlierRelease(orders);
+        bench.elapsedMillis += RulesBench.KEY_WINDOW.toMillis();
+        bench.upkeep();
+        archive(orders.getFirst());
+        // The window is over long before the check is.
+        passWindows(1);
+        assertLeadsToArchive("key0", orders.getFirst());
+
+        passWindows(3);
+        assertThat(rowsOf('f') + rowsOf('r')).isZero();
+        assertThat(rowsOf('k')).isEqualTo(orders.size() - 1);
+        for (int i = 1; i < orders.size(); i++) {
+            assertThat(bench.place("key" + i).getId()).isEqualTo(orders.get(i).getId());
+        }
+        archive(orders.getLast());
+        passWindows(2);
+        assertThat(rowsOf('k') + rowsOf('f')).isEqualTo(orders.size() - 2);
+    }
+
+    /** Release 0.1.0 moved a final order's key to the current epoch, and left no digest in the order. */
+    private void fileKeysAsTheEarlierRelease(List<Order> orders) {
+        ByteString epoch =
+                Bytes.ofByte('f').concat(Bytes.of(EPOCH.get(bench.intake).getNumber()));
+        for (Order order : orders) {
+            OrderRow row = ORDERS.get(bench.intake, keyOf(order));
+            ByteString name = keyOf(order).substring(0, Short.BYTES).concat(row.getKeyDigest());
+            bench.intake.rows.put(
+                    epoch.concat(name),
+                    bench.intake.rows.remove(Bytes.ofByte('k').concat(name)));
+            ORDERS.put(
+                    bench.intake, keyOf(order), row.toBuilder().clearKeyDigest().build());
+        }
+    }
+
+    private Order finish(String key) {
+        Order order = bench.place(key);
+        bench.payment.answer("declined");
+        return order;
+    }
+
+    private Copy archive(Order order) {
+        Gathered gathered = chore(
+                        Chore.newBuilder().setGather(Gather.newBuilder().setFrom(keyOf(order))))
+                .getGathered();
+        chore(Chore.newBuilder()
+                .setShelve(Shelve.newBuilder().setEdition(gathered.getEdition()).setNewestStamp(Long.MAX_VALUE)));
+        chore(Chore.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
+        assertThat(ORDERS.get(bench.intake, keyOf(order))).isNull();
+        return gathered.getCopies(0);
+    }
+
+    private ChoreResult chore(Chore.Builder chore) {
+        return bench.ask(Request.newBuilder().setChore(chore)).getChore();
+    }
+
+    private void assertLeadsToArchive(String key, Order order) {
+        Reply reply = bench.place("ada", key, "tok");
+        assertThat(reply.getLookup().getFrom()).isEqualTo(keyOf(order));
+    }
+
+    private void passWindows(int windows) {
+        for (int window = 0; window < windows; window++) {
+            passMillis(RulesBench.KEY_WINDOW.toMillis());
+        }
+    }
+
+    private void passMillis(long millis) {
+        bench.elapsedMillis += millis;
+        for (int beat = 0; beat < BEATS; beat++) {
+            bench.upkeep();
+        }
+    }
+
+    private long rowsOf(char table) {
+        return bench.intake.rows.keySet().stream()
+                .filter(key -> key.byteAt(0) == table)
+                .count();
+    }
+
+    private static ByteString keyOf(Order order) {
+        return OrderRef.parse(order.getCustomer(), order.getId()).orElseThrow().key();
+    }
+}
