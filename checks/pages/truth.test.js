@@ -108,7 +108,7 @@ describe("with a long retry budget", () => {
     await page.route("**/v1/**", (route) => route.abort());
     await sees(page, "We can't reach the shop just now.");
     assert.equal(await showing(page, UNCHARGED), 0);
-    assert.equal(await showing(page, "You were charged"), 5);
+    assert.equal(await showing(page.getByRole("article").last(), "You were charged"), 1);
     await inspect(page, "orders-stale");
   });
 

@@ -71,7 +71,7 @@ function propose(verb, filter) {
     }
     const content = html`<p><strong>${counted(matched, "dead letter")}</strong> ${matched === 1 ? "matches" : "match"} now${matched > 1 ? ", such as" : ""}:</p>
       ${letterTable(sample.dead_letters, (letter) => html`<code>${letter.order}</code>`)}
-      <p class="quiet">The job takes only these, and leaves any that are parked later.</p>`;
+      <p class="quiet">The job takes only the ${number(matched)} counted here, and leaves any that are parked later.</p>`;
     // An order has at most one letter in each service, so across services there may be fewer orders than letters.
     const noun = filter.service ? "order" : "dead letter";
     return { content, button: `${word} ${counted(matched, noun)}`, act: () => start(token) };
