@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: models/check.sh [start-gate | membership] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: models/check.sh [start-gate | membership | twins] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -47,8 +47,19 @@ membership() {
   check 0 "$@"
 }
 
+twins() {
+  model=twins
+  check 1 "$@" -DNO_EPOCHS -DONLY_KEPT -DRESTARTS=0
+  check 1 "$@" -DNO_ORDER -DRESTARTS=0
+  check 1 "$@" -DNO_DISK
+  check 1 "$@" -DNO_PASSING_ON
+  check 1 "$@" -DNO_EPOCH_IN_ANSWER -DRESTARTS=0
+  check 0 "$@"
+}
+
 case "${1:-}" in
   start-gate) shift; start_gate "$@" ;;
   membership) shift; membership "$@" ;;
-  *) start_gate "$@"; membership "$@" ;;
+  twins) shift; twins "$@" ;;
+  *) start_gate "$@"; membership "$@"; twins "$@" ;;
 esac
