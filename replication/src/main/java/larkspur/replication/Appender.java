@@ -96,7 +96,8 @@ final class Appender {
         Raft.Append.Builder append = Raft.Append.newBuilder()
                 .setEcho(RaftMessages.echo(query, ++lastFlow))
                 .setPrevious(Positions.write(log.positionOf(previous)))
-                .setOldest(previous == oldest);
+                .setOldest(previous == oldest)
+                .setPresumedBlank(nextIndex == 1);
         long last = hasEntries ? Math.min(log.lastIndex(), previous + MOST_ENTRIES) : to.index;
         long bytes = 0;
         for (; to.index < last && bytes < ENOUGH_BYTES; to.index++) {

@@ -168,6 +168,7 @@ public final class RaftStores implements Stores {
             case RAFT -> replica.receive(from, message.getRaft());
             case ASK -> replica.receive(from, message.getAsk());
             case ANSWER -> replica.receive(from, message.getAnswer());
+            case SUPERSEDED -> replica.receive(from, message.getSuperseded());
             case UNKNOWN_TICKET -> replica.gate().ticketRefused(from);
             case SNAPSHOT_REQUEST ->
                 sender.offer(replica, from, message.getSnapshotRequest().getRound());

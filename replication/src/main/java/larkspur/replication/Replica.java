@@ -8,6 +8,7 @@ import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Raft;
+import larkspur.replication.v1.Superseded;
 import larkspur.storage.Corruption;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Position;
@@ -35,7 +36,7 @@ final class Replica {
     private final SnapshotFetcher fetcher;
     private final StoreFolder folder;
     private final GroupLog log;
-    private final StartGate gate;
+    private StartGate gate;
     private Rows rows;
     private Checkpointer checkpointer;
     private long lineage;
@@ -55,8 +56,25 @@ final class Replica {
         this.onLeading = onLeading;
         this.folder = new StoreFolder(host.machine.disk(), host.machine.engine(), group.name());
         this.log = host.log.group(group.name());
-        this.gate = new StartGate(group, log, host.gone, host.machine.random(), this::send);
+        this.gate = newGate();
         adopt(folder.recover(group.hasPeers()));
+    }
+
+    private StartGate newGate() {
+        return new StartGate(
+                group,
+                log,
+                new Epochs(host.log, group),
+                host.gone,
+                host.machine.random(),
+                this::send,
+                this::forgetAcknowledgements);
+    }
+
+    private void forgetAcknowledgements(int node) {
+        if (consensus != null) {
+            consensus.forgetAcknowledgements(node);
+        }
     }
 
     /** Takes rows that were just opened, and makes the log go on from them. */
@@ -86,7 +104,11 @@ final class Replica {
         }
     }
 
+    /** A gate can close and open while a snapshot is installed, and Raft needs both to be over. */
     private void startConsensus() {
+        if (installing || !gate.isOpen()) {
+            return;
+        }
         consensus = new Consensus(group, log, commitIndex(), host.pulse, host.machine.random(), this::sendRaft);
         consensus.start();
         host.commit.include(this);
@@ -115,9 +137,24 @@ final class Replica {
     }
 
     void receive(int from, Ask ask) {
-        if (gate.answer(from, ask) && consensus != null) {
-            consensus.forgetAcknowledgements(from);
+        gate.answer(from, ask);
+    }
+
+    /** Another process may have voted and acknowledged in this node's name, so this one is like a start on an old disk. */
+    void receive(int from, Superseded notice) {
+        if (!gate.yieldsTo(notice)) {
+            return;
         }
+        if (gate.isOpen()) {
+            LOG.warn(
+                    "Node {} has admitted another process as node {} to {}. This one takes no part until it has passed the start gate anew",
+                    from,
+                    group.self(),
+                    group.name());
+        }
+        stopConsensus();
+        gate = newGate();
+        start();
     }
 
     void receive(int from, Answer answer) {
@@ -140,7 +177,10 @@ final class Replica {
         if (message.hasAppend() && message.getTerm() == consensus.term()) {
             Raft.Append append = message.getAppend();
             leadersCommitIndex = append.getCommitIndex();
-            if (append.getOldest() && lacks(Positions.read(append.getPrevious()))) {
+            // A replica that has just installed a snapshot would otherwise fetch another for the leader's next
+            // checkpoint.
+            boolean leaderIsMistaken = append.getPresumedBlank() && commitIndex() > 0;
+            if (append.getOldest() && !leaderIsMistaken && lacks(Positions.read(append.getPrevious()))) {
                 fetcher.fetch(this, from);
             }
         }
@@ -323,6 +363,10 @@ final class Replica {
 
     private void suspend() {
         installing = true;
+        stopConsensus();
+    }
+
+    private void stopConsensus() {
         consensus = null;
         if (reign != null) {
             reign.end();

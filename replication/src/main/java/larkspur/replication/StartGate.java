@@ -6,13 +6,16 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Membership;
+import larkspur.replication.v1.NodeEpoch;
 import larkspur.replication.v1.Raft;
+import larkspur.replication.v1.Superseded;
 import larkspur.replication.v1.UnknownTicket;
 import larkspur.storage.GroupLog;
 import larkspur.storage.Position;
@@ -28,7 +31,11 @@ import larkspur.storage.Position;
  * committed, and of any later one that anybody holds. Learners are among them, since one may have been promoted.
  *
  * <p>A forgotten message that is still on its way must never count. An answer therefore carries a new ticket, and from then
- * on the peer hears only messages that show it. The rules are checked in models/.
+ * on the peer hears only messages that show it.
+ *
+ * <p>Another process may claim the same node's number, before or after this one started. Each gate therefore has an
+ * {@link Epochs epoch}. A peer that knows of a later one gives this gate no ticket and takes none from it, and the replica must
+ * then pass a new gate. The rules are checked in models/.
  */
 final class StartGate {
     private static final long NO_TICKET = 0;
@@ -47,11 +54,14 @@ final class StartGate {
 
     private final Group group;
     private final GroupLog log;
+    private final Epochs epochs;
     private final Set<Integer> gone;
     private final RandomGenerator random;
     private final BiConsumer<Integer, Envelope.Builder> send;
+    private final IntConsumer onPeerRestart;
     private final Map<Integer, Peer> peers = new TreeMap<>();
     private final long life;
+    private final long epoch;
     private int highestTerm;
     /** Those whose logs make the floor. Empty until it opens. */
     private List<Integer> witnesses = List.of();
@@ -59,19 +69,27 @@ final class StartGate {
     private boolean open;
     private boolean pastFloor;
 
-    /** @param gone the nodes whose disks an operator has declared gone, which count as empty */
+    /**
+     * @param gone the nodes whose disks an operator has declared gone, which count as empty
+     * @param onPeerRestart told of a peer that may have restarted, so that nothing that it acknowledged counts any longer
+     */
     StartGate(
             Group group,
             GroupLog log,
+            Epochs epochs,
             Set<Integer> gone,
             RandomGenerator random,
-            BiConsumer<Integer, Envelope.Builder> send) {
+            BiConsumer<Integer, Envelope.Builder> send,
+            IntConsumer onPeerRestart) {
         this.group = group;
         this.log = log;
         this.gone = gone;
         this.random = random;
         this.send = send;
+        this.epochs = epochs;
+        this.onPeerRestart = onPeerRestart;
         this.life = random.nextLong();
+        this.epoch = epochs.takeNext(random);
     }
 
     /** Asks the peers whose ticket this replica lacks, and those that it depends on. */
@@ -92,16 +110,18 @@ final class StartGate {
     }
 
     private void ask(int node) {
-        send.accept(node, Envelope.newBuilder().setAsk(Ask.newBuilder().setLife(life)));
+        send.accept(
+                node,
+                Envelope.newBuilder().setAsk(Ask.newBuilder().setLife(life).setEpoch(epoch)));
     }
 
-    /** Returns whether the peer may have restarted, in which case nothing that it acknowledged may be counted any longer. */
-    boolean answer(int from, Ask ask) {
+    void answer(int from, Ask ask) {
+        if (!admitEpoch(from, ask.getEpoch())) {
+            return;
+        }
         Peer peer = peer(from);
-        boolean restarted = peer.ticketGiven == NO_TICKET || peer.life != ask.getLife();
-        if (restarted) {
-            // Lives have no order, so this may be a late ask from a dead one. Its ticket is new too, and reaches
-            // nobody.
+        if (peer.ticketGiven == NO_TICKET || peer.life != ask.getLife()) {
+            onPeerRestart.accept(from);
             peer.life = ask.getLife();
             peer.ticketGiven = random.nextLong() | 1;
             peer.ticketHeld = NO_TICKET;
@@ -109,13 +129,55 @@ final class StartGate {
         }
         Answer.Builder answer = Answer.newBuilder()
                 .setLife(ask.getLife())
+                .setEpoch(epoch)
+                .addAllEpochs(epochsOfMembers())
                 .setTicket(peer.ticketGiven)
                 .setTerm(log.term())
                 .setLast(Positions.write(log.last()))
                 .setCommitted(group.roster().committed())
                 .setEffective(group.members());
         send.accept(from, Envelope.newBuilder().setAnswer(answer));
-        return restarted;
+    }
+
+    /** Returns false, and tells the sender so, if a later epoch of its node is known. */
+    private boolean admitEpoch(int from, long claimed) {
+        long latest = epochs.latest(from);
+        // A node without a replica has no epoch, nor has one that was rolled back to the first release.
+        if (claimed != Epochs.NONE && claimed < latest) {
+            send.accept(
+                    from,
+                    Envelope.newBuilder().setSuperseded(Superseded.newBuilder().setEpoch(latest)));
+            return false;
+        }
+        learnEpoch(from, claimed);
+        return true;
+    }
+
+    private void learnEpoch(int node, long latest) {
+        if (node != group.self() && epochs.raise(node, latest)) {
+            peer(node).ticketGiven = NO_TICKET;
+            peer(node).ticketHeld = NO_TICKET;
+            onPeerRestart.accept(node);
+        }
+    }
+
+    /** Peers pass epochs on, since this replica may be new to the group or may have lost them with its disk. */
+    private void learnEpochs(List<NodeEpoch> reported) {
+        reported.forEach(each -> learnEpoch(each.getNode(), each.getEpoch()));
+    }
+
+    private List<NodeEpoch> epochsOfMembers() {
+        return required().stream()
+                .map(node -> NodeEpoch.newBuilder()
+                        .setNode(node)
+                        .setEpoch(epochs.latest(node))
+                        .build())
+                .toList();
+    }
+
+    /** Returns whether a peer has admitted a later epoch than this gate's. The next gate's will then be later still. */
+    boolean yieldsTo(Superseded notice) {
+        return epochs.raise(group.self(), notice.getEpoch());
     }
 
     /** From a node that holds nothing of the group. If it once did, its map says where the group has gone. */
@@ -129,9 +191,10 @@ final class StartGate {
 
     /** Returns whether this replica can now be heard by a peer that could not hear it before. */
     boolean take(int from, Answer answer) {
-        if (answer.getLife() != life) {
+        if (answer.getLife() != life || !admitEpoch(from, answer.getEpoch())) {
             return false;
         }
+        learnEpochs(answer.getEpochsList());
         Peer peer = peer(from);
         // Any one answer is enough. The lowest is kept, or it could wait for an entry that has since gone with a peer's
         // disk. A learner's log has never counted, and could be a floor that no voter reaches.
@@ -163,6 +226,10 @@ final class StartGate {
         return true;
     }
 
+    boolean isOpen() {
+        return open;
+    }
+
     boolean isPastFloor() {
         pastFloor = pastFloor || (open && log.positionOf(log.syncedIndex()).reaches(floor()));
         return pastFloor;
@@ -186,6 +253,7 @@ final class StartGate {
             send.accept(from, Envelope.newBuilder().setUnknownTicket(UnknownTicket.getDefaultInstance()));
             return false;
         }
+        learnEpochs(message.getEpochsList());
         return !message.hasVoteRequest()
                 || isPastFloor()
                 || Positions.read(message.getVoteRequest().getLast()).reaches(floor());
@@ -196,9 +264,13 @@ final class StartGate {
         Peer peer = peer(to);
         if (peer.ticketHeld == NO_TICKET) {
             peer.missed = true;
-        } else {
-            send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(peer.ticketHeld)));
+            return;
         }
+        // A learner may have passed its gate before a member restarted, and that member need not have asked it.
+        if (message.hasAppend() && group.members().getLearnersList().contains(to)) {
+            message.addAllEpochs(epochsOfMembers());
+        }
+        send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(peer.ticketHeld)));
     }
 
     boolean canBeHeardBy(int node) {

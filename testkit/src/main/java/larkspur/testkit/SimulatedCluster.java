@@ -35,6 +35,9 @@ public final class SimulatedCluster {
 
     private record Running(SimulatedProcess process, Stores stores) {}
 
+    /** A process whose node has been started again elsewhere while it still ran, with the disk that it kept. */
+    public record Twin(SimulatedProcess process, Stores stores, SimulatedDisk disk) {}
+
     private final Simulation simulation;
     private final Limits limits;
     private final UnaryOperator<Machine> wrap;
@@ -65,6 +68,29 @@ public final class SimulatedCluster {
 
     /** Starts a node on whatever its disk holds. */
     public void start(int node) {
+        if (running.containsKey(node) && process(node).isAlive()) {
+            throw new IllegalStateException("Node " + node + " is still running");
+        }
+        launch(node);
+    }
+
+    /** Starts a second process of a running node, on another disk. This class's other methods then mean the second. */
+    public Twin startTwin(int node, SimulatedDisk otherDisk) {
+        Twin first = new Twin(process(node), stores(node), disk(node));
+        disks.put(node, otherDisk);
+        launch(node);
+        return first;
+    }
+
+    /** Kills the node's second process and discards its disk, which leaves the first. */
+    public void revertTo(Twin first) {
+        int node = first.process.node();
+        kill(node);
+        disks.put(node, first.disk);
+        running.put(node, new Running(first.process, first.stores));
+    }
+
+    private void launch(int node) {
         SimulatedProcess process = simulation.start(node);
         SimulatedDisk disk = disk(node);
         disk.keepPower();

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,6 +17,7 @@ import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
+import org.jspecify.annotations.Nullable;
 
 /** The wires between nodes. What a node sends to one peer in one tick is a packet, which arrives whole or not at all. */
 public final class SimulatedNetwork {
@@ -43,6 +43,11 @@ public final class SimulatedNetwork {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Map<Integer, Port> ports = new HashMap<>();
+    /** Processes that still run although another has started under their node's number. */
+    private final Map<Integer, Port> twins = new HashMap<>();
+    /** Like a connection, a link leads to the process that last spoke on it. */
+    private final Map<Link, Port> lastSpeakers = new HashMap<>();
+
     private final Set<Link> cut = new HashSet<>();
     private Conditions conditions = Conditions.CALM;
     private long packetsSent;
@@ -84,12 +89,25 @@ public final class SimulatedNetwork {
         Port port = new Port(node, loop, ticker);
         Port last = ports.put(node, port);
         if (last != null && !last.loop.isDead()) {
-            throw new IllegalStateException("Node " + node + " is still running");
+            Port third = twins.put(node, last);
+            if (third != null && !third.loop.isDead()) {
+                throw new IllegalStateException("Node " + node + " is already running twice");
+            }
         }
         return port;
     }
 
-    private void transmit(Link link, List<Message> packet) {
+    /** The process that a link leads to: of two that run, the one that spoke last, or else the later. */
+    private @Nullable Port endOf(Link link) {
+        Port latest = ports.get(link.to);
+        Port twin = twins.get(link.to);
+        if (latest == null || twin == null || twin.loop.isDead()) {
+            return latest;
+        }
+        return latest.loop.isDead() || twin.equals(lastSpeakers.get(new Link(link.to, link.from))) ? twin : latest;
+    }
+
+    private void transmit(Port sender, Link link, List<Message> packet) {
         packetsSent++;
         int copies = random.nextDouble() < conditions.duplication ? 2 : 1;
         for (int copy = 0; copy < copies; copy++) {
@@ -98,7 +116,7 @@ public final class SimulatedNetwork {
             }
             if (random.nextDouble() >= conditions.loss) {
                 long delayNanos = conditions.delay.toNanos() + random.nextLong(conditions.jitter.toNanos() + 1);
-                simulation.after(delayNanos, () -> arrive(link, packet));
+                simulation.after(delayNanos, () -> arrive(sender, link, packet));
             } else if (packetsSent % LOSSES_PER_REFUSAL == 0) {
                 refuse(link.from, link.to);
             }
@@ -107,22 +125,23 @@ public final class SimulatedNetwork {
 
     /** Fails one attempt of a node to connect to another, whether or not that is alive. */
     public void refuse(int from, int to) {
-        Port port = ports.get(from);
+        Port port = endOf(new Link(to, from));
         if (port != null && !cut.contains(new Link(from, to)) && !cut.contains(new Link(to, from))) {
             port.loop.schedule(conditions.delay, () -> port.unreachable.accept(to));
         }
     }
 
     /** The node's process has ended, and its machine says so to those that it has spoken to and to all that call later. */
-    void close(int node) {
-        Port port = Objects.requireNonNull(ports.get(node));
+    void close(Network attached) {
+        Port port = (Port) attached;
         port.closed = true;
-        port.peers.forEach(peer -> refuse(peer, node));
+        port.peers.forEach(peer -> refuse(peer, port.node));
     }
 
     /** A packet goes to whichever process runs on arrival, so a restarted node can hear what was meant for its past. */
-    private void arrive(Link link, List<Message> packet) {
-        Port port = ports.get(link.to);
+    private void arrive(Port sender, Link link, List<Message> packet) {
+        lastSpeakers.put(link, sender);
+        Port port = endOf(link);
         if (port != null && port.closed) {
             refuse(link.from, link.to);
         } else if (port != null) {
@@ -165,7 +184,7 @@ public final class SimulatedNetwork {
         private void flush() {
             if (!loop.isDead()) {
                 peers.addAll(queued.keySet());
-                queued.forEach((to, packet) -> transmit(new Link(node, to), packet));
+                queued.forEach((to, packet) -> transmit(this, new Link(node, to), packet));
             }
             queued.clear();
         }

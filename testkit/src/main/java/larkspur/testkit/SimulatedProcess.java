@@ -52,7 +52,7 @@ public final class SimulatedProcess {
     public void kill() {
         if (isAlive()) {
             vanish();
-            wires.close(node);
+            wires.close(network);
         }
     }
 

@@ -51,7 +51,7 @@ public final class Simulation {
         tickPeriod = period;
     }
 
-    /** Starts a process on a node, whose last process must be dead. */
+    /** Starts a process on a node. At most one of its earlier processes may still run. */
     public SimulatedProcess start(int node) {
         // Each process counts from its own origin, as System.nanoTime does.
         return new SimulatedProcess(

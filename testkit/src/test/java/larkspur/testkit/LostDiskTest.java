@@ -86,8 +86,12 @@ class LostDiskTest {
         office.cluster.kill(B);
         office.cluster.disk(B).wipe();
         office.cluster.start(B);
-        // B's asks are answered after one round trip, and entries would take two.
-        office.simulation.runFor(Duration.ofNanos(600_000));
+        // B may have to ask twice, as it has forgotten its epoch. Entries would take one more round trip.
+        office.simulation.runUntil(
+                () -> office.status(B).stream()
+                        .noneMatch(replica -> replica.waitingFor().contains(C)),
+                Office.PATIENCE);
+        office.simulation.runFor(Duration.ofNanos(100_000));
         office.cluster.kill(A);
         office.simulation.network().heal();
         return office;

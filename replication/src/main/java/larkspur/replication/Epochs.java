@@ -1,0 +1,58 @@
+package larkspur.replication;
+
+import java.util.random.RandomGenerator;
+import larkspur.storage.GroupLog;
+import larkspur.storage.SharedLog;
+
+/**
+ * The latest epoch of each of a group's nodes that this node knows of, its own too. A replica takes a new epoch each time that
+ * it goes through the {@link StartGate}, and so epochs put in order the processes that claim one node's number.
+ *
+ * <p>An epoch is a count in its upper half and a random number in its lower, since a copied folder clones the count. It is
+ * stored as the term and the vote of a log that has no entries, and so is durable before the next message leaves.
+ */
+final class Epochs {
+    /** Earlier than any epoch. A node of the first release sends this, as it takes none. */
+    static final long NONE = 0;
+
+    private final SharedLog log;
+    private final Group group;
+
+    Epochs(SharedLog log, Group group) {
+        this.log = log;
+        this.group = group;
+    }
+
+    long latest(int node) {
+        GroupLog record = recordOf(node);
+        return record.term() == 0 ? NONE : epoch(record.term(), record.votedFor());
+    }
+
+    /** Returns whether the epoch is later than the one that was known. */
+    boolean raise(int node, long epoch) {
+        if (epoch <= latest(node)) {
+            return false;
+        }
+        recordOf(node).vote(countOf(epoch), (int) epoch);
+        return true;
+    }
+
+    /** Takes an epoch for this node that is later than all that it is known to have had. */
+    long takeNext(RandomGenerator random) {
+        long next = epoch(countOf(latest(group.self())) + 1, random.nextInt());
+        raise(group.self(), next);
+        return next;
+    }
+
+    private GroupLog recordOf(int node) {
+        return log.group(group.name() + "@" + node);
+    }
+
+    private static long epoch(int count, int tieBreak) {
+        return ((long) count << Integer.SIZE) | Integer.toUnsignedLong(tieBreak);
+    }
+
+    private static int countOf(long epoch) {
+        return (int) (epoch >>> Integer.SIZE);
+    }
+}
