@@ -3,7 +3,9 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -88,6 +90,39 @@ class MembershipIT {
             Run again = Run.of(new ProcessBuilder(command), "");
             assertThat(again.err()).contains("Node 1 has been declared gone");
             assertThat(again.exitCode()).isEqualTo(78);
+        }
+    }
+
+    @Test
+    void ofTwoProcessesOfOneNodeTheEarlierStopsAndSaysWhy(@TempDir Path otherFolder) throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+            cluster.kill(2);
+            Process earlier = cluster.startByHand(2);
+            cluster.awaitReady(2);
+            List<String> elsewhere = new ArrayList<>();
+            cluster.node(2).path("command").forEach(word -> elsewhere.add(word.asString()));
+            elsewhere.set(
+                    elsewhere.indexOf("--data-dir") + 1,
+                    otherFolder.resolve("data").toString());
+            elsewhere.set(
+                    elsewhere.indexOf("--pid-file") + 1,
+                    otherFolder.resolve("pid").toString());
+            elsewhere.add("--listen=127.0.0.2");
+            Process later = new ProcessBuilder(elsewhere)
+                    .redirectErrorStream(true)
+                    .redirectOutput(otherFolder.resolve("log").toFile())
+                    .start();
+            try {
+                assertThat(earlier.waitFor(Run.PATIENCE)).isTrue();
+                assertThat(earlier.exitValue()).isEqualTo(78);
+                assertThat(Path.of(cluster.node(2).path("log").asString()))
+                        .content()
+                        .contains("hears another process as node 2");
+                URI readyz = URI.create("http://127.0.0.2:" + cluster.url(2).getPort() + "/readyz");
+                await().atMost(Run.PATIENCE).until(() -> Api.isOk(readyz));
+            } finally {
+                later.destroyForcibly().waitFor();
+            }
         }
     }
 

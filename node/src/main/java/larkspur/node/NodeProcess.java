@@ -113,6 +113,7 @@ final class NodeProcess {
             DiskRoom room,
             NettyLoop loop,
             PeerNetwork network) {
+        network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
         DiskStores folder =
                 new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits());
@@ -167,6 +168,14 @@ final class NodeProcess {
 
     private static InetSocketAddress peer(String address) {
         return Checks.address("--peer", address);
+    }
+
+    /** Nothing is handed over, since peers no longer hear this process. A restart would only stop the other one. */
+    private static void stopAsDuplicate(String evidence) {
+        LOG.error(
+                "Stopping: {}. Only one process may run as a node. To go on with this one, stop the other first",
+                evidence);
+        Runtime.getRuntime().halt(DeclaredGone.EXIT_CODE);
     }
 
     private static void stop(NettyLoop loop, Running running) {

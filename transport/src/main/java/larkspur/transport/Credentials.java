@@ -7,6 +7,7 @@ import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.Optional;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -24,11 +25,12 @@ final class Credentials {
     private final Mac mac;
     private final @Nullable Terms terms;
 
-    Credentials(int self, String fingerprint, @Nullable Terms terms, String secret) {
+    Credentials(int self, Instant started, String fingerprint, @Nullable Terms terms, String secret) {
         this.terms = terms;
         identity = Hello.newBuilder()
                 .setNode(self)
                 .setIncarnation(random.nextLong())
+                .setStartedMillis(started.toEpochMilli())
                 .setFingerprint(fingerprint)
                 .setTerms(terms == null ? "" : terms.text())
                 .build();

@@ -22,6 +22,9 @@ record Frame(int type, byte[] payload) {
     static final int HELLO = 0xf0;
     static final int PROOF = 0xf1;
     static final int ALIVE = 0xf2;
+    static final int PING = 0xf3;
+    static final int PONG = 0xf4;
+    static final int DUPLICATE = 0xf5;
 
     private static final byte MARK = 'L';
     private static final int HEADER_BYTES = 11;

@@ -12,7 +12,9 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.List;
+import larkspur.transport.v1.Duplicate;
 import larkspur.transport.v1.Hello;
+import larkspur.transport.v1.Ping;
 import larkspur.transport.v1.Proof;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,12 @@ final class Link extends ByteToMessageDecoder {
     static final Duration BEAT = Duration.ofMillis(250);
 
     private static final int DEAD_AFTER_BEATS = 12;
+    /**
+     * A peer waits no longer than this for the other process's sign of life. So a notice that comes later has waited for a
+     * pause, during which that process may have ended. The next connection finds out.
+     */
+    private static final Duration OLDEST_DUPLICATE = BEAT.multipliedBy(DEAD_AFTER_BEATS);
+
     private static final int MAX_HANDSHAKE_BYTES = 64 << 10;
     private static final int USUAL_TICK_BYTES = 64 << 10;
     /** Far more than a caller gets, or an overloaded node would take new orders while its replicas fell behind. */
@@ -38,9 +46,10 @@ final class Link extends ByteToMessageDecoder {
     private final Outflow outflow;
     private final boolean dialled;
     private final byte[] ownHello;
+    private final long openedNanos;
     private byte @Nullable [] otherHello;
     private @Nullable Peer peer;
-    private long incarnation;
+    private Incarnation incarnation = Incarnation.UNKNOWN;
     private boolean established;
     private boolean owesAnswer;
     private boolean awaitsAnswer;
@@ -54,6 +63,7 @@ final class Link extends ByteToMessageDecoder {
         channel.config().setRecvByteBufAllocator(Sockets.readBuffers(USUAL_TICK_BYTES, MOST_BYTES_IN_A_TURN));
         this.dialled = dialledPeer != null;
         this.peer = dialledPeer;
+        this.openedNanos = network.loop.nanoTime();
         Hello hello = network.credentials.newHello();
         this.ownHello = hello.toByteArray();
         send(Frame.encode(Frame.HELLO, hello));
@@ -68,7 +78,7 @@ final class Link extends ByteToMessageDecoder {
     }
 
     /** Tells the peer's process from its earlier ones. */
-    long incarnation() {
+    Incarnation incarnation() {
         return incarnation;
     }
 
@@ -136,8 +146,7 @@ final class Link extends ByteToMessageDecoder {
         if (established && peer != null) {
             if (frame.type() != Frame.ALIVE) {
                 owesAnswer = true;
-                peer.heardOn(this);
-                network.deliver(peer.node, frame);
+                receive(peer, frame);
             }
         } else if (frame.type() == Frame.HELLO && otherHello == null) {
             readHello(frame.payload());
@@ -155,6 +164,22 @@ final class Link extends ByteToMessageDecoder {
         }
     }
 
+    private void receive(Peer from, Frame frame) throws InvalidProtocolBufferException {
+        switch (frame.type()) {
+            case Frame.PING -> write(Frame.encode(Frame.PONG, Ping.parseFrom(frame.payload())));
+            case Frame.PONG -> from.answeredPing(this, Ping.parseFrom(frame.payload()));
+            case Frame.DUPLICATE -> readDuplicate(from, Duplicate.parseFrom(frame.payload()));
+            default -> from.receive(this, frame);
+        }
+    }
+
+    private void readDuplicate(Peer witness, Duplicate other) {
+        if (network.loop.nanoTime() - openedNanos <= OLDEST_DUPLICATE.toNanos()) {
+            network.foundDuplicate(witness.node, other);
+        }
+        channel.close();
+    }
+
     private void readHello(byte[] bytes) throws ProtocolException, InvalidProtocolBufferException {
         Hello hello = Hello.parseFrom(bytes);
         network.credentials.checkCluster(hello);
@@ -164,7 +189,7 @@ final class Link extends ByteToMessageDecoder {
         }
         peer = claimed;
         otherHello = bytes;
-        incarnation = hello.getIncarnation();
+        incarnation = new Incarnation(hello.getStartedMillis(), hello.getIncarnation());
         if (dialled) {
             sendProof(bytes);
         }
@@ -198,9 +223,10 @@ final class Link extends ByteToMessageDecoder {
     }
 
     private String name() {
-        if (peer != null) {
-            return "node " + peer.node;
-        }
+        return peer != null ? "node " + peer.node : host();
+    }
+
+    String host() {
         return channel.remoteAddress() instanceof InetSocketAddress remote ? remote.getHostString() : "a caller";
     }
 }

@@ -4,7 +4,11 @@ import com.google.protobuf.MessageLite;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import larkspur.transport.v1.Duplicate;
+import larkspur.transport.v1.Ping;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +19,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>If both dial at once, neither link is closed, since that would lose what is on it. The lower node sends on its newest, the
  * higher follows, and the spare one falls silent.
+ *
+ * <p>Two processes may claim the node's number. One that started later takes the place of the current one at once. One that
+ * started earlier is not heard while the current one is pinged: an answer shows that both run, and the earlier is told to stop.
+ * Without an answer the current link ends, so a lone process gets in whatever its clock says.
  */
 final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
@@ -30,6 +38,10 @@ final class Peer {
     private @Nullable Link current;
     private @Nullable Link spare;
     private @Nullable Link attempt;
+    /** Links of earlier processes, by the number of the ping that the current one has yet to answer. */
+    private final Map<Long, Link> contenders = new HashMap<>();
+
+    private long pings;
     private boolean dialling;
     private long nextDialNanos;
 
@@ -67,9 +79,14 @@ final class Peer {
         if (link.equals(attempt)) {
             endAttempt();
         }
+        if (current != null && link.incarnation().startedBefore(current.incarnation())) {
+            contenders.put(++pings, link);
+            current.send(Frame.PING, Ping.newBuilder().setNumber(pings).build());
+            return;
+        }
         if (current == null) {
             LOG.info("Connected to node {}", node);
-        } else if (current.incarnation() != link.incarnation() || current.dialled() == link.dialled()) {
+        } else if (!current.incarnation().equals(link.incarnation()) || current.dialled() == link.dialled()) {
             // Nothing that an earlier process sent may be read after what its successor sends.
             closeLinks();
         } else if (spare != null) {
@@ -81,14 +98,32 @@ final class Peer {
         dropWaiting();
     }
 
-    void heardOn(Link link) {
+    void receive(Link link, Frame frame) {
         if (link.equals(spare) && node < network.self) {
             spare = current;
             current = link;
         }
+        if (link.equals(current) || link.equals(spare)) {
+            network.deliver(node, frame);
+        }
+    }
+
+    void answeredPing(Link link, Ping ping) {
+        Link earlier = contenders.get(ping.getNumber());
+        if (earlier != null) {
+            network.warn("Two processes run as node %d, on %s and on %s. The first started earlier, and is told to stop"
+                    .formatted(node, earlier.host(), link.host()));
+            earlier.send(
+                    Frame.DUPLICATE,
+                    Duplicate.newBuilder()
+                            .setStartedMillis(link.incarnation().startedMillis())
+                            .setHost(link.host())
+                            .build());
+        }
     }
 
     void closed(Link link) {
+        contenders.values().remove(link);
         if (link.equals(attempt)) {
             failedToConnect();
         } else if (link.equals(current)) {
@@ -146,5 +181,9 @@ final class Peer {
         }
         current = null;
         spare = null;
+        // Their processes dial again, and are judged against whichever is current by then.
+        List<Link> turnedAway = List.copyOf(contenders.values());
+        contenders.clear();
+        turnedAway.forEach(Link::close);
     }
 }

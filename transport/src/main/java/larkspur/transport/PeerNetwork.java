@@ -6,14 +6,17 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import larkspur.platform.Network;
+import larkspur.transport.v1.Duplicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private final List<InetSocketAddress> listed;
     private IntFunction<@Nullable InetSocketAddress> others = _ -> null;
     private IntConsumer unreachable = _ -> {};
+    private Consumer<String> duplicate = this::warn;
     private long beats;
 
     /** For nodes that have no {@link Terms} to compare. */
@@ -73,10 +77,20 @@ public final class PeerNetwork implements Network, AutoCloseable {
             @Nullable Terms terms,
             String secret,
             @Nullable Identity identity) {
+        this(loop, self, listenOn, nodes, new Credentials(self, Instant.now(), fingerprint, terms, secret), identity);
+    }
+
+    PeerNetwork(
+            NettyLoop loop,
+            int self,
+            InetSocketAddress listenOn,
+            List<InetSocketAddress> nodes,
+            Credentials credentials,
+            @Nullable Identity identity) {
         this.identity = identity;
         this.loop = loop;
         this.self = self;
-        this.credentials = new Credentials(self, fingerprint, terms, secret);
+        this.credentials = credentials;
         this.listed = List.copyOf(nodes);
         this.listener = Sockets.listen(loop, listenOn, this::accept);
         loop.execute(this::beat);
@@ -108,6 +122,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
     @Override
     public void onUnreachable(IntConsumer listener) {
         unreachable = listener;
+    }
+
+    /** Sets the one listener that hears, in a sentence, that a later process runs as this node. It must end this process. */
+    public void onDuplicate(Consumer<String> listener) {
+        duplicate = listener;
     }
 
     /** Call it from any thread, before closing the loop. */
@@ -180,6 +199,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
     void failedToReach(int node) {
         NettyLoop.guard(() -> unreachable.accept(node));
+    }
+
+    void foundDuplicate(int witness, Duplicate other) {
+        NettyLoop.guard(() -> duplicate.accept(
+                "Node %d hears another process as node %d, on %s, which started at %s and so later than this one"
+                        .formatted(witness, self, other.getHost(), Instant.ofEpochMilli(other.getStartedMillis()))));
     }
 
     void closeLinks() {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +26,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 class PeerNetworkTest {
+    private static final Instant NOON = Instant.parse("2026-01-01T12:00:00Z");
+
     private final Logger logger = (Logger) LoggerFactory.getLogger("larkspur.transport");
     private final List<String> log = new CopyOnWriteArrayList<>();
     private final List<String> heard = new CopyOnWriteArrayList<>();
@@ -147,6 +152,46 @@ class PeerNetworkTest {
         assertThat(arrived).hasValueLessThan(33);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsTheEarlierOfTwoProcessesToStopWhicheverConnectedFirst(boolean earlierFirst) {
+        start(1);
+        List<String> toldEarlier = new CopyOnWriteArrayList<>();
+        List<String> toldLater = new CopyOnWriteArrayList<>();
+        PeerNetwork earlier = startAsZero(loop, NOON, toldEarlier);
+        PeerNetwork later = startAsZero(loop, NOON.plusSeconds(1), toldLater);
+        sendUntilHeard(earlierFirst ? earlier : later, "first");
+        await().atMost(Rig.PATIENCE).until(() -> {
+            send(later, 1, "later");
+            send(earlier, 1, "earlier");
+            return !toldEarlier.isEmpty();
+        });
+        assertThat(toldEarlier.getFirst())
+                .isEqualTo("Node 1 hears another process as node 0, on 127.0.0.1, which started at"
+                        + " 2026-01-01T12:00:01Z and so later than this one");
+        sendUntilHeard(later, "last");
+        assertThat(toldLater).isEmpty();
+        assertThat(List.copyOf(heard).stream().dropWhile(line -> !line.equals("0>1 last")))
+                .doesNotContain("0>1 earlier");
+    }
+
+    @Test
+    void aLoneProcessWhoseClockIsBehindTakesThePlaceOfOneThatFellSilent() {
+        start(1);
+        List<String> told = new CopyOnWriteArrayList<>();
+        Semaphore thaw = new Semaphore(0);
+        try (NettyLoop silent = new NettyLoop("silent")) {
+            sendUntilHeard(startAsZero(silent, NOON, told), "before");
+            silent.execute(thaw::acquireUninterruptibly);
+            try {
+                sendUntilHeard(startAsZero(loop, NOON.minusSeconds(3600), told), "after");
+                assertThat(told).isEmpty();
+            } finally {
+                thaw.release();
+            }
+        }
+    }
+
     @Test
     void refusesAnotherSecret() {
         start(1);
@@ -214,6 +259,21 @@ class PeerNetworkTest {
                     Topic.SAGA,
                     (from, message) -> heard.add(from + ">" + node + " "
                             + StringValue.parseFrom(message).getValue()));
+            return network;
+        });
+    }
+
+    /** On a port of its own, which node 1 doesn't know. */
+    private PeerNetwork startAsZero(NettyLoop own, Instant started, List<String> told) {
+        return own.call(() -> {
+            PeerNetwork network = new PeerNetwork(
+                    own,
+                    0,
+                    InetSocketAddress.createUnresolved("127.0.0.1", 0),
+                    addresses,
+                    new Credentials(0, started, "three nodes", null, "secret"),
+                    null);
+            network.onDuplicate(told::add);
             return network;
         });
     }
