@@ -15,6 +15,11 @@ enum Fault {
     DAMAGED_DISK,
     /** C is cut off while A and B commit. Then A is killed, B comes back with an empty or old disk, and C is let in. */
     LAST_COPY_AWAY,
+    /**
+     * B is frozen, and started a second time on a copy of its disk or an empty one. C is cut off while A and the second B
+     * commit. Then those two are killed, the first B is thawed, and C is let in.
+     */
+    TWO_PROCESSES,
     NEARLY_FULL_DISK,
     /** A node joins. */
     JOIN,

@@ -34,6 +34,7 @@ import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.testkit.Tap;
@@ -195,6 +196,18 @@ final class Fleet {
         host(node).poisoned = false;
         cluster.disk(node).wipe();
         startIfDead(node);
+    }
+
+    /** Starts a running node again, on another disk. The task that is returned kills the second process and keeps the first. */
+    Runnable startTwin(int node, SimulatedDisk disk) {
+        Node firstNode = node(node);
+        Wire.Server firstServer = server(node);
+        SimulatedCluster.Twin first = cluster.startTwin(node, disk);
+        return () -> {
+            cluster.revertTo(first);
+            host(node).node = firstNode;
+            host(node).server = firstServer;
+        };
     }
 
     void startIfDead(int node) {

@@ -10,6 +10,8 @@ import larkspur.replication.Memberships;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
+import larkspur.testkit.SimulatedProcess;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the faults to what the promises cover: one lost disk at a time. */
 final class LostDisks {
@@ -18,6 +20,7 @@ final class LostDisks {
     private final Fleet fleet;
     private int last = NOBODY;
     private long mapVersionThen;
+    private @Nullable SimulatedProcess displaced;
 
     LostDisks(Fleet fleet) {
         this.fleet = fleet;
@@ -25,12 +28,32 @@ final class LostDisks {
 
     /** Kills the node so that its disk can be lost, or returns false while the last loss has not been made good. */
     boolean take(int node) {
-        if (last != NOBODY && last != node && !isMadeGood()) {
+        boolean mayBeLost = reserve(node);
+        if (mayBeLost) {
+            fleet.cluster().kill(node);
+        }
+        return mayBeLost;
+    }
+
+    /** The same for a process that another is to displace. It lives on, and looks ready until its peers tell it otherwise. */
+    boolean displace(SimulatedProcess process) {
+        if (!process.isAlive() || isDisplacedAlive() || !reserve(process.node())) {
+            return false;
+        }
+        displaced = process;
+        return true;
+    }
+
+    private boolean isDisplacedAlive() {
+        return displaced != null && displaced.isAlive();
+    }
+
+    private boolean reserve(int node) {
+        if (last != NOBODY && last != node && (isDisplacedAlive() || !isMadeGood())) {
             return false;
         }
         last = node;
         mapVersionThen = Math.max(mapVersionThen, fleet.newestMap().version());
-        fleet.cluster().kill(node);
         return true;
     }
 

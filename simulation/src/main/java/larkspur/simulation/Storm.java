@@ -174,6 +174,7 @@ final class Storm {
             case NEARLY_FULL_DISK ->
                 told(fault, node, () -> fleet.setShortOfDisk(node, true), () -> fleet.setShortOfDisk(node, false));
             case LAST_COPY_AWAY -> lastCopyAway();
+            case TWO_PROCESSES -> twoProcesses();
             case OLD_MAP ->
                 told(fault, node, () -> fleet.setKeptFromNews(node, true), () -> fleet.setKeptFromNews(node, false));
             case JOIN -> join(node);
@@ -273,10 +274,51 @@ final class Storm {
                 : null;
     }
 
-    private @Nullable Runnable lastCopyAway() {
+    /** In random order, or none if the group that was drawn lacks a node. */
+    private List<Integer> nodesOfAnyGroup() {
         List<Integer> nodes = dice.shuffled(
                 Berths.nodesOf(dice.pick(List.copyOf(fleet.newestMap().berths()))));
-        if (nodes.size() < Layout.COPIES || !nodes.stream().allMatch(fleet::isInService)) {
+        return nodes.size() >= Layout.COPIES && nodes.stream().allMatch(fleet::isInService) ? nodes : List.of();
+    }
+
+    private @Nullable Runnable twoProcesses() {
+        List<Integer> nodes = nodesOfAnyGroup();
+        if (nodes.isEmpty() || !lostDisks.displace(cluster.process(nodes.get(1)))) {
+            return null;
+        }
+        int away = nodes.get(0);
+        int doubled = nodes.get(1);
+        story.tell(words(Fault.TWO_PROCESSES) + ": node " + doubled + " is frozen, and started again");
+        SimulatedProcess first = cluster.process(doubled);
+        first.pause();
+        Runnable keepFirst = fleet.startTwin(
+                doubled, dice.chance(0.5) ? cluster.disk(doubled).backUp() : new SimulatedDisk(dice.random()));
+        Duration untilCut = dice.millis(50, 1500);
+        Loop.Timer cut = loop.schedule(untilCut, () -> network.isolate(nodes.get(2)));
+        Loop.Timer thaw = loop.schedule(untilCut.plus(dice.millis(200, 3000)), () -> {
+            if (fleet.isInService(doubled) && first.isAlive()) {
+                story.tell("node " + away + " and the second node " + doubled + " are killed, and the first thaws");
+                cluster.kill(away);
+                keepFirst.run();
+                first.resume();
+                network.heal();
+            }
+        });
+        return () -> {
+            story.tell("end of " + words(Fault.TWO_PROCESSES));
+            cut.cancel();
+            thaw.cancel();
+            if (!first.equals(cluster.process(doubled))) {
+                first.kill();
+            }
+            network.heal();
+            fleet.startIfDead(away);
+        };
+    }
+
+    private @Nullable Runnable lastCopyAway() {
+        List<Integer> nodes = nodesOfAnyGroup();
+        if (nodes.isEmpty()) {
             return null;
         }
         int away = nodes.get(0);
