@@ -98,11 +98,9 @@ final class Problem extends RuntimeException {
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
             case NOT_STUCK -> new Problem(409, "not_stuck", "Only a stuck order can be cancelled.");
-            case HOLD_EXPIRED ->
-                new Problem(
-                        409,
-                        "hold_expired",
-                        "The hold on the card has expired or is about to. Cancel the order instead.");
+            case NOT_RECONCILED ->
+                unavailable(
+                        "All nodes of its shard have restarted, so the order is being checked with the providers. Ask again later.");
             case NOT_DISMISSIBLE ->
                 new Problem(
                         409,

@@ -55,7 +55,10 @@ public record Order(
         UNCHARGED,
         CHARGING,
         CHARGED,
-        FAILED
+        FAILED,
+
+        /** All nodes of its shard have restarted, and the order has yet to be checked with the providers. */
+        UNKNOWN
     }
 
     /** Something that happened to the order. */

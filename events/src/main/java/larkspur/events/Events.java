@@ -17,8 +17,9 @@ public final class Events {
 
     private Events() {}
 
-    public static Notice notice(Event.Builder event, ByteString subject, int replay, String traceparent) {
-        return new Notice(event.getKindCase().getNumber(), subject, replay, traceparent, event.build());
+    public static Notice notice(
+            Event.Builder event, ByteString subject, int replay, String traceparent, boolean reconcile) {
+        return new Notice(event.getKindCase().getNumber(), subject, replay, traceparent, reconcile, event.build());
     }
 
     public static Event open(Notice notice) {

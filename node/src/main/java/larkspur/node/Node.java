@@ -19,6 +19,7 @@ import larkspur.providers.HttpProvider;
 import larkspur.replication.Stores;
 import larkspur.rules.Caller;
 import larkspur.saga.Participant;
+import larkspur.saga.Participant.LedgerSource;
 import larkspur.saga.Provider;
 import larkspur.saga.Requests;
 import larkspur.saga.Saga;
@@ -83,7 +84,6 @@ public record Node(
                 settings.backlogLimit(),
                 settings.shards(),
                 settings.keyWindow(),
-                settings.retryBudget(),
                 disks::isShort,
                 borrower::relieve,
                 feedSetup.mode());
@@ -91,11 +91,14 @@ public record Node(
         if (own.poisonCustomer().isPresent()) {
             payment = new PoisonDrill(payment, own.poisonCustomer().get());
         }
+        LedgerSource paymentLedger = new LedgerSource(paymentProvider, paymentGate);
         List<Participant> participants = List.of(
-                Participant.of(intake),
+                Participant.of(intake).consulting(paymentLedger, new LedgerSource(warehouse, warehouseGate)),
                 Participant.calling(payment, paymentProvider, paymentGate, settings.retryBudget()),
-                Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget()),
-                Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget()));
+                Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget())
+                        .consulting(paymentLedger),
+                Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget())
+                        .consulting(paymentLedger));
 
         Saga saga = new Saga(world, stores, placement, participants);
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());

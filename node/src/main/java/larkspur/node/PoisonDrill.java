@@ -2,6 +2,7 @@ package larkspur.node;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import larkspur.events.OrderRef;
 import larkspur.rules.Caller;
@@ -80,5 +81,20 @@ record PoisonDrill(Caller service, String customer) implements Caller {
     @Override
     public void onOutage(Transaction tx, OutageClock clock) {
         service.onOutage(tx, clock);
+    }
+
+    @Override
+    public void onUnusable(Transaction tx, Call call, String error) {
+        service.onUnusable(tx, call, error);
+    }
+
+    @Override
+    public void onExpired(Transaction tx, Call call) {
+        service.onExpired(tx, call);
+    }
+
+    @Override
+    public Optional<Call> reconcile(Transaction tx, Call call, List<Verdict> verdicts) {
+        return service.reconcile(tx, call, verdicts);
     }
 }

@@ -25,7 +25,8 @@ import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Takes one order through the rules in thousands of seeded ways: any order of delivery, any end to each call, poison in any
@@ -37,11 +38,12 @@ class ChoreographyTest {
             .thenComparingInt(Order::getStepValue)
             .thenComparingInt(Order::getAttempt);
 
-    @Test
-    void everyInterleavingEndsWholeAndHonest() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyInterleavingEndsWholeAndHonest(boolean holdsExpire) {
         Set<Status> ends = new HashSet<>();
         for (int seed = 0; seed < 20_000; seed++) {
-            Run run = new Run(seed);
+            Run run = new Run(seed, holdsExpire);
             try {
                 ends.add(run.play());
             } catch (AssertionError | RuntimeException e) {
@@ -59,12 +61,15 @@ class ChoreographyTest {
 
         private final Map<Place, OutageClock> clocks = new HashMap<>();
         private final List<String> story = new ArrayList<>();
+        private final Map<String, Long> expiries = new HashMap<>();
+        private final boolean holdsExpire;
         private int bookings;
         private int captures;
         private boolean troubled = true;
         private Order last;
 
-        Run(long seed) {
+        Run(long seed, boolean holdsExpire) {
+            this.holdsExpire = holdsExpire;
             bench = new RulesBench(seed, 10);
             last = bench.place("key");
         }
@@ -114,6 +119,9 @@ class ChoreographyTest {
                 moves.add(() -> bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(last))));
                 moves.add(() -> tick(bench.places.get(1 + bench.random.nextInt(3))));
             }
+            if (holdsExpire && troubled && chance(0.15)) {
+                moves.add(() -> bench.wallMillis += Duration.ofMinutes(70).toMillis());
+            }
             moves.get(bench.random.nextInt(moves.size())).run();
             for (Place place : bench.places) {
                 while (!place.redelivered.isEmpty()) {
@@ -150,7 +158,9 @@ class ChoreographyTest {
 
         private void end(Place step, Call call) {
             boolean forward = call.getOperation().equals(step.caller().forwardOperation());
-            if (troubled && forward && chance(0.15)) {
+            if (call.getDeadline() != 0 && call.getDeadline() <= bench.wallMillis) {
+                step.caller().onExpired(step, call);
+            } else if (troubled && forward && chance(0.15)) {
                 step.caller()
                         .onDelayed(step, call, Duration.ofMillis(bench.random.nextInt(9000)), Duration.ofSeconds(1));
                 step.calls.add(call);
@@ -168,7 +178,10 @@ class ChoreographyTest {
                         .onVerdict(
                                 step,
                                 call,
-                                Verdict.newBuilder().setResult(execute(call)).build());
+                                Verdict.newBuilder()
+                                        .setResult(execute(call))
+                                        .setExpiresAt(expiries.getOrDefault(call.getKey(), 0L))
+                                        .build());
             }
         }
 
@@ -201,6 +214,14 @@ class ChoreographyTest {
             assertThat(live).doesNotContainValue(call.getOperation());
             if (chance(0.1)) {
                 return no;
+            }
+            if (holdsExpire && yes.equals("authorized")) {
+                expiries.put(
+                        call.getKey(), bench.wallMillis + Duration.ofHours(2).toMillis());
+            } else if (holdsExpire) {
+                assertThat(live.keySet())
+                        .as("a hold that has not expired")
+                        .anyMatch(key -> expiries.getOrDefault(key, 0L) > bench.wallMillis);
             }
             if (yes.equals("booked")) {
                 assertThat(live).containsValues("authorize", "reserve");

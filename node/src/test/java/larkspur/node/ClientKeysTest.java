@@ -94,7 +94,7 @@ class ClientKeysTest {
         assertLeadsToArchive("key0", orders.getFirst());
 
         passWindows(3);
-        assertThat(rowsOf('f') + rowsOf('r')).isZero();
+        assertThat(rowsOf('f') + rowsOf('v')).isZero();
         assertThat(rowsOf('k')).isEqualTo(orders.size() - 1);
         for (int i = 1; i < orders.size(); i++) {
             assertThat(bench.place("key" + i).getId()).isEqualTo(orders.get(i).getId());

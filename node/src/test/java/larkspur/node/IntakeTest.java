@@ -38,6 +38,8 @@ import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Notice;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
@@ -129,7 +131,7 @@ class IntakeTest {
         for (String result : results) {
             Verdict verdict = Verdict.newBuilder().setResult(result).build();
             assertThatThrownBy(() -> step.caller().onVerdict(step, step.calls.getFirst(), verdict))
-                    .hasMessageContaining(result);
+                    .isInstanceOf(UnreadableException.class);
         }
     }
 
@@ -217,8 +219,7 @@ class IntakeTest {
 
     @Test
     void theShardsSharesAddUpToTheLimit() {
-        Intake intake = new Intake(
-                5_000_000, 3, RulesBench.KEY_WINDOW, RulesBench.RETRY_BUDGET, _ -> false, _ -> {}, FeedMode.AS_IT_IS);
+        Intake intake = new Intake(5_000_000, 3, RulesBench.KEY_WINDOW, _ -> false, _ -> {}, FeedMode.AS_IT_IS);
         Request read = Request.newBuilder().setReadBacklog(true).build();
         List<Long> shares = new ArrayList<>();
         for (bench.shard = 0; bench.shard < 3; bench.shard++) {
@@ -345,7 +346,7 @@ class IntakeTest {
     }
 
     @Test
-    void anOrderWhoseHoldHasExpiredCanBeCancelledButNotReplayed() {
+    void anOrderWhoseHoldHasExpiredCanBeCancelled() {
         Order order = bench.place("key");
         bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 1000));
         bench.stock.abandon(false);
@@ -353,9 +354,7 @@ class IntakeTest {
                 .extracting(Order::getStatus, Order::getHold)
                 .containsExactly(Status.STUCK, Hold.HELD);
         bench.wallMillis += 1000;
-        assertThat(bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)))
-                        .getRefusal())
-                .isEqualTo(Refusal.HOLD_EXPIRED);
+
         bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
         bench.payment.answer("nothing");
         assertThat(bench.read(order))
@@ -412,23 +411,35 @@ class IntakeTest {
         bench.wallMillis++;
         assertThat(bench.read(order))
                 .extracting(Order::getReason, Order::getAttempt, Order::getVersion)
-                .containsExactly(Reason.PAYMENT_UNAVAILABLE, 1, order.getVersion() + 1);
+                .containsExactly(Reason.DELAYED, 1, order.getVersion() + 1);
         bench.payment.answer("authorized");
         assertThat(bench.read(order).getReason()).isEqualTo(Reason.NO_REASON);
         bench.wallMillis += 10_000;
-        assertThat(bench.read(order).getReason()).isEqualTo(Reason.WAREHOUSE_UNAVAILABLE);
+        assertThat(bench.read(order).getReason()).isEqualTo(Reason.DELAYED);
     }
 
     @Test
-    void aShortHoldExpiresUnderAMovingOrderAndOnlyACaptureProvesItAgain() {
+    void aShortHoldExpiresUnderAConfirmedOrderAndOnlyACaptureProvesItAgain() {
         Order order = bench.place("key");
         bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 1000));
-        bench.wallMillis += 1000;
-        assertThat(bench.read(order).getHold()).isEqualTo(Hold.UNKNOWN);
         bench.stock.answer("reserved");
         bench.shipping.answer("booked");
+        bench.wallMillis += 1000;
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.UNKNOWN);
         bench.payment.answer("captured");
         assertThat(bench.read(order).getHold()).isEqualTo(Hold.HELD);
+    }
+
+    @Test
+    void aBookingThatIsHeardOfAfterTheHoldHasExpiredConfirmsNothing() {
+        Order order = bench.place("key");
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 8000));
+        bench.stock.answer("reserved");
+        bench.wallMillis += 8000;
+        bench.shipping.answer("booked");
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getReason, Order::getCharge)
+                .containsExactly(Status.STUCK, Reason.HOLD_EXPIRED, Charge.UNCHARGED);
     }
 
     @Test
@@ -454,17 +465,29 @@ class IntakeTest {
     }
 
     @Test
-    void aReplayNeedsAHoldThatOutlastsBothWarehouseBudgetsByAnHour() {
+    void aReplayRenewsAHoldThatHasAnHourOrLessLeft() {
         Order order = bench.place("key");
-        long margin = RulesBench.RETRY_BUDGET.multipliedBy(2).plusHours(1).toMillis();
-        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + margin));
+        long hour = Duration.ofHours(1).toMillis();
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + hour + 1));
         Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(order));
         bench.stock.abandon(false);
-        assertThat(bench.ask(replay).getOrder().getStatus()).isEqualTo(Status.REPLAYING);
-
+        assertThat(bench.ask(replay).getOrder().getHold()).isEqualTo(Hold.HELD);
         bench.stock.abandon(false);
+        assertThat(bench.payment.calls).isEmpty();
+
         bench.wallMillis++;
-        assertThat(bench.ask(replay).getRefusal()).isEqualTo(Refusal.HOLD_EXPIRED);
+        assertThat(bench.ask(replay).getOrder().getHold()).isEqualTo(Hold.UNKNOWN);
+        bench.deliverAll();
+        assertThat(bench.payment.calls).map(Call::getOperation).containsExactly("void");
+        bench.payment.answer("voided");
+        assertThat(bench.payment.calls).map(Call::getOperation).containsExactly("authorize");
+        assertThat(bench.stock.calls).isEmpty();
+
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 9 * hour));
+        assertThat(bench.stock.calls).map(Call::getDeadline).containsExactly(bench.wallMillis + 8 * hour);
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getHold)
+                .containsExactly(Status.REPLAYING, Hold.HELD);
     }
 
     @Test

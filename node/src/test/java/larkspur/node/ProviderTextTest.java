@@ -19,7 +19,7 @@ class ProviderTextTest {
                 Verdict.newBuilder().setResult("no such card: tok_123").build();
         for (StepRules rules : List.of(new Payment(), new Stock(), new Shipping())) {
             String operation = rules.operations().forward();
-            assertThatThrownBy(() -> rules.outcome(operation, ProviderRequest.getDefaultInstance(), verdict))
+            assertThatThrownBy(() -> rules.outcome(operation, ProviderRequest.getDefaultInstance(), verdict, 0))
                     .hasMessageContaining(operation)
                     .hasMessageNotContaining("tok_123");
         }

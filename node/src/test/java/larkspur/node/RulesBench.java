@@ -45,7 +45,6 @@ import larkspur.stock.Stock;
 /** The four services' rules with no runtime: a test decides which event is delivered next and how each call ends. */
 final class RulesBench {
     static final Duration KEY_WINDOW = Duration.ofHours(24);
-    static final Duration RETRY_BUDGET = Duration.ofHours(3);
 
     final Random random;
     final Intake intakeRules;
@@ -58,12 +57,12 @@ final class RulesBench {
     long elapsedMillis;
     boolean shortOfDisk;
     int shard;
+    int incarnation = 1;
     private int keys;
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
-        intakeRules =
-                new Intake(backlogLimit, 1, KEY_WINDOW, RETRY_BUDGET, _ -> shortOfDisk, _ -> {}, FeedMode.AS_IT_IS);
+        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk, _ -> {}, FeedMode.AS_IT_IS);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }
@@ -129,6 +128,7 @@ final class RulesBench {
         final Service service;
         final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
         final List<Call> calls = new ArrayList<>();
+        final List<Call> lookUps = new ArrayList<>();
         final Map<ByteString, List<Envelope>> parked = new HashMap<>();
         private final Map<String, Deque<Envelope>> inbox = new LinkedHashMap<>();
 
@@ -240,6 +240,16 @@ final class RulesBench {
                                     .clearInDoubt()
                                     .build()
                             : call);
+        }
+
+        @Override
+        public void lookUp(Call call) {
+            lookUps.add(call);
+        }
+
+        @Override
+        public int incarnation() {
+            return incarnation;
         }
 
         @Override

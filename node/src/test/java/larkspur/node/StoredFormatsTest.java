@@ -3,12 +3,14 @@ package larkspur.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.stream.Collectors;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
+import larkspur.events.v1.ProviderRequest;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.ListDeadLetters;
@@ -26,6 +29,10 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
+import larkspur.rules.Bytes;
+import larkspur.rules.v1.Call;
+import larkspur.saga.v1.Task;
+import larkspur.step.v1.StepRow;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -65,23 +72,27 @@ class StoredFormatsTest {
 
     /** Each order's key, how it ends, its replays and length of history, and the calls that the new release makes for it. */
     private static final String SETTLED = """
-            never-sent confirmed no_reason held charged 17/16 [authorize, reserve, book, capture]
+            never-sent confirmed no_reason held charged 17/16 [lookup, lookup, lookup, authorize, reserve, book, capture]
             charged confirmed no_reason held charged 0/4 []
             declined rejected payment_declined none uncharged 0/1 []
-            capture-refused confirmed no_reason held charged 0/6 [capture]
-            reversing confirmed no_reason held charged 1/7 [lookup, authorize, reserve, book, capture]
-            stuck-at-stock confirmed no_reason held charged 1/6 [reserve, book, capture]
-            poisoned-parked confirmed no_reason held charged 1/6 [authorize, reserve, book, capture]
+            capture-refused confirmed no_reason held charged 0/6 [lookup, lookup, lookup, capture]
+            reversing confirmed no_reason held charged 1/7 [lookup, lookup, lookup, lookup, lookup, lookup, authorize, reserve, book, capture]
+            stuck-at-stock confirmed no_reason held charged 1/6 [lookup, lookup, lookup, lookup, reserve, book, lookup, capture]
+            poisoned-parked confirmed no_reason held charged 1/6 [lookup, lookup, lookup, authorize, reserve, book, capture]
             releasing rejected undeliverable none uncharged 0/4 [lookup, lookup]
-            authorizing confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
-            backing-off confirmed no_reason held charged 0/4 [reserve, book, capture]
-            booking confirmed no_reason held charged 0/4 [lookup, capture]
-            poisoned-failing confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
-            just-accepted confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
+            authorizing confirmed no_reason held charged 0/4 [lookup, lookup, lookup, reserve, book, lookup, capture]
+            backing-off confirmed no_reason held charged 0/4 [lookup, lookup, reserve, book, lookup, capture]
+            booking confirmed no_reason held charged 0/4 [lookup, lookup, lookup, capture]
+            poisoned-failing confirmed no_reason held charged 0/4 [lookup, authorize, reserve, book, capture]
+            just-accepted confirmed no_reason held charged 0/4 [lookup, lookup, lookup, reserve, book, lookup, capture]
             """;
 
     private final Map<String, Map<String, Optional<HttpClient.Result>>> troubles = new HashMap<>();
     private final Map<String, List<String>> calls = new HashMap<>();
+
+    /** By order, and then by key: what each provider answers to a look-up. */
+    private final Map<String, Map<String, String>> ledgers = new HashMap<>();
+
     /** For the next order that a provider hears of, which may be before its client does. */
     private Map<String, Optional<HttpClient.Result>> nextTrouble = Map.of();
 
@@ -104,8 +115,9 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("CFHPTabdejknopst");
+                .isEqualTo("CFHPTabdejknopstu");
         calls.clear();
+        ledgers.clear();
         troubles.clear();
         settle(rows);
     }
@@ -151,6 +163,7 @@ class StoredFormatsTest {
     }
 
     private void settle(List<String> rows) {
+        rows.forEach(this::recall);
         node = new LoneNode(rows, Optional.empty(), this::provider);
         node.run(Duration.ofSeconds(5));
         assertThat(deadLetters())
@@ -248,11 +261,38 @@ class StoredFormatsTest {
             return trouble.orElse(null);
         }
         if (!operation.equals("lookup")) {
+            executed(request.headers().get("idempotency-key"));
             return verdict(YES.get(operation));
         }
-        // Every call that was in doubt turns out to have executed.
-        String key = body.get("close").asString();
-        return json(200, "{'verdicts': [{'key': '%s', 'result': %s}]}".formatted(key, YES.get(key.split("-", -1)[1])));
+        return json(200, "{'verdicts': " + ledgers.getOrDefault(order, Map.of()).values() + "}");
+    }
+
+    /** Gives the providers the past that a row implies. Every call that was in doubt turns out to have executed. */
+    private void recall(String row) {
+        String[] parts = row.split(" ", -1);
+        if (parts[1].equals("s")) {
+            StepRow step = Bytes.decode(StepRow.parser(), ByteString.fromHex(parts[3].replace("-", "")));
+            executed(step.getKey());
+            recall(step.getRefused().toBuilder().clearInDoubt().build());
+        } else if (parts[1].equals("T")) {
+            recall(Bytes.decode(Task.parser(), ByteString.fromHex(parts[3])).getCall());
+        }
+    }
+
+    private void recall(Call call) {
+        executed(Bytes.decode(ProviderRequest.parser(), call.getRequest()).getOf());
+        executed(call.getInDoubt() ? call.getKey() : "");
+    }
+
+    private void executed(String key) {
+        if (!key.isEmpty()) {
+            String[] parts = key.split("-", -1);
+            ledgers.computeIfAbsent(parts[0], _ -> new LinkedHashMap<>())
+                    .put(
+                            key,
+                            "{'key': '%s', 'operation': '%s', 'result': %s}"
+                                    .formatted(key, parts[1], YES.get(parts[1])));
+        }
     }
 
     /** Nothing, or the body of a call that doesn't say what was ordered or name the call that it follows. */

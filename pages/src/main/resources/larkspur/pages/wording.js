@@ -13,6 +13,7 @@ const REASONS = {
   payment_unavailable: "Our payment provider isn't answering.",
   warehouse_unavailable: "Our warehouse isn't answering.",
   processing_error: "Something went wrong on our side.",
+  delayed: "This is taking longer than usual.",
   hold_expired: "Your order took longer than a hold on your card lasts.",
   payment_declined: "Your card was declined.",
   out_of_stock: "Sorry, something in your order is sold out.",

@@ -75,9 +75,11 @@ final class CallBodies {
         return finish();
     }
 
-    byte[] closing(Call call) {
+    byte[] lookUp(Call call) {
         begin(call);
-        name(Field.CLOSE).writeString(call.getKey());
+        if (!call.getKey().isEmpty()) {
+            name(Field.CLOSE).writeString(call.getKey());
+        }
         return finish();
     }
 

@@ -43,8 +43,22 @@ public final class HttpProvider implements Provider {
 
     @Override
     public void close(Call call, Consumer<Answer> callback) {
-        HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(call, JSON), bodies.closing(call));
-        exchange(call, lookup, body -> Verdicts.find(body, call.getKey()), callback);
+        String key = call.getKey();
+        lookUp(
+                call,
+                answer -> callback.accept(
+                        answer instanceof Listed listed ? Verdicts.find(listed.verdicts(), key) : answer));
+    }
+
+    @Override
+    public void lookUp(Call call, Consumer<Answer> callback) {
+        HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(call, JSON), bodies.lookUp(call));
+        // A look-up that is turned down as invalid says nothing of the call that it is about.
+        exchange(
+                call,
+                lookup,
+                Verdicts::list,
+                answer -> callback.accept(answer instanceof Invalid(String error) ? new Refused(error) : answer));
     }
 
     @Override

@@ -3,8 +3,11 @@ package larkspur.providers;
 import com.ethlo.time.ITU;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Provider;
@@ -32,6 +35,9 @@ final class Verdicts {
         String key;
 
         @Nullable
+        String operation;
+
+        @Nullable
         String result;
 
         @Nullable
@@ -56,14 +62,14 @@ final class Verdicts {
         return whole(json, parser -> answer(body(parser)));
     }
 
-    static Answer find(byte[] json, String key) {
+    static Answer list(byte[] json) {
         return whole(json, parser -> {
             expect(parser, JsonToken.START_OBJECT);
             Answer answer = UNREADABLE;
             for (String name = parser.nextName(); name != null; name = parser.nextName()) {
                 parser.nextToken();
                 if (name.equals("verdicts")) {
-                    answer = among(parser, key);
+                    answer = verdicts(parser);
                 } else {
                     parser.skipChildren();
                 }
@@ -73,18 +79,31 @@ final class Verdicts {
     }
 
     /** The key has been closed, so if it has no verdict it never will. */
-    private static Answer among(JsonParser parser, String key) {
+    static Answer find(List<Verdict> verdicts, String key) {
+        return verdicts.stream()
+                .filter(verdict -> verdict.getKey().equals(key))
+                .findFirst()
+                .<Answer>map(verdict -> new Provider.Decided(
+                        verdict.toBuilder().clearKey().clearOperation().build()))
+                .orElseGet(Provider.Blocked::new);
+    }
+
+    private static Answer verdicts(JsonParser parser) {
         expect(parser, JsonToken.START_ARRAY);
-        Answer found = null;
+        List<Verdict> verdicts = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             Body body = body(parser);
-            if (found == null && body.key == null) {
-                found = UNREADABLE;
-            } else if (found == null && key.equals(body.key)) {
-                found = answer(body);
+            if (body.key == null || body.result == null) {
+                throw new StreamReadException(parser, "Expected a key and a result");
+            }
+            if (answer(body) instanceof Provider.Decided(Verdict verdict)) {
+                verdicts.add(verdict.toBuilder()
+                        .setKey(body.key)
+                        .setOperation(Objects.requireNonNullElse(body.operation, ""))
+                        .build());
             }
         }
-        return found == null ? new Provider.Blocked() : found;
+        return new Provider.Listed(verdicts);
     }
 
     private static Body body(JsonParser parser) {
@@ -94,6 +113,7 @@ final class Verdicts {
             parser.nextToken();
             switch (name) {
                 case "key" -> body.key = text(parser);
+                case "operation" -> body.operation = text(parser);
                 case "result" -> body.result = text(parser);
                 case "expires_at" -> body.expiresAt = text(parser);
                 case "tracking_number" -> body.trackingNumber = text(parser);

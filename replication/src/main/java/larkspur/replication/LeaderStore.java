@@ -28,6 +28,7 @@ final class LeaderStore implements Store {
     private final Rows rows;
     private final Draft draft;
     private final Runnable requestSeal;
+    private final boolean coldStart;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private @Nullable Leader leader;
     private List<Runnable> tasks = new ArrayList<>();
@@ -38,7 +39,8 @@ final class LeaderStore implements Store {
     private boolean held;
     private boolean deposed;
 
-    LeaderStore(Consensus consensus, Rows rows, Runnable requestSeal) {
+    LeaderStore(Consensus consensus, Rows rows, boolean coldStart, Runnable requestSeal) {
+        this.coldStart = coldStart;
         this.consensus = consensus;
         this.rows = rows;
         this.draft = new Draft(rows);
@@ -102,6 +104,11 @@ final class LeaderStore implements Store {
     @Override
     public long uncommittedBytes() {
         return draft.uncommittedBytes();
+    }
+
+    @Override
+    public boolean isColdStart() {
+        return coldStart;
     }
 
     private void joinTick() {

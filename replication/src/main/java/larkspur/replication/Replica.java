@@ -278,7 +278,8 @@ final class Replica {
             host.commit.include(this);
         }
         if (reign.awaitsStore() && rows.applied().term() == consensus.term()) {
-            reign.serve(new LeaderStore(consensus, rows, () -> host.commit.include(this)), onLeading);
+            reign.serve(
+                    new LeaderStore(consensus, rows, !gate.hasStayedUp(), () -> host.commit.include(this)), onLeading);
         }
     }
 
@@ -293,6 +294,9 @@ final class Replica {
                 break;
             }
             Position entry = log.positionOf(rows.applied().index() + 1);
+            if (!gate.hasStayedUp() && Roster.isWrite(log.read(entry.index()))) {
+                gate.appliedWrite(entry);
+            }
             if (store != null) {
                 store.commit(entry);
             } else {

@@ -32,6 +32,11 @@ final class Roster {
         return Effects.putOf(ROW, membership.toByteString());
     }
 
+    /** Whether the entry is neither the empty one that begins a term nor a membership. */
+    static boolean isWrite(ByteString entry) {
+        return !entry.isEmpty() && Effects.soleValue(entry, ROW) == null;
+    }
+
     /** Reads what rows that were just opened hold, and the log that goes on from them. */
     void load(Rows rows, GroupLog log) {
         Membership stored = parse(rows.database().get(ROW));

@@ -48,6 +48,10 @@ final class StartGate {
         boolean missed;
 
         boolean answered;
+
+        /** It votes, and each of its answers said that it had stayed up. */
+        boolean stayedUp;
+
         Position reported = Position.START;
         Membership members = Membership.getDefaultInstance();
     }
@@ -68,6 +72,8 @@ final class StartGate {
 
     private boolean open;
     private boolean pastFloor;
+    private int openedInTerm;
+    private boolean stayedUp;
 
     /**
      * @param gone the nodes whose disks an operator has declared gone, which count as empty
@@ -135,7 +141,8 @@ final class StartGate {
                 .setTerm(log.term())
                 .setLast(Positions.write(log.last()))
                 .setCommitted(group.roster().committed())
-                .setEffective(group.members());
+                .setEffective(group.members())
+                .setStayedUp(hasStayedUp());
         send.accept(from, Envelope.newBuilder().setAnswer(answer));
     }
 
@@ -201,6 +208,7 @@ final class StartGate {
         boolean votes = answer.getEffective().getVotersList().contains(from);
         Position last = votes ? Positions.read(answer.getLast()) : Position.START;
         peer.reported = peer.answered && last.reaches(peer.reported) ? peer.reported : last;
+        peer.stayedUp = votes && answer.getStayedUp() && (peer.stayedUp || !peer.answered);
         peer.answered = true;
         peer.members = answer.getEffective();
         group.roster().learn(answer.getCommitted());
@@ -222,7 +230,8 @@ final class StartGate {
         open = true;
         witnesses = List.copyOf(required());
         int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
-        log.vote(Math.max(term, floor().term()), group.self());
+        openedInTerm = Math.max(term, floor().term());
+        log.vote(openedInTerm, group.self());
         return true;
     }
 
@@ -231,8 +240,24 @@ final class StartGate {
     }
 
     boolean isPastFloor() {
-        pastFloor = pastFloor || (open && log.positionOf(log.syncedIndex()).reaches(floor()));
+        if (!pastFloor && open && log.positionOf(log.syncedIndex()).reaches(floor())) {
+            pastFloor = true;
+            stayedUp |= witnesses.stream().anyMatch(node -> !gone.contains(node) && peer(node).stayedUp);
+        }
         return pastFloor;
+    }
+
+    /**
+     * Whether this replica can vouch for the group's log: it has caught up with a peer that could, or it has applied a write of a
+     * leader that was elected since it started. That leader's first write recorded the cold start, if there was one.
+     */
+    boolean hasStayedUp() {
+        return isPastFloor() && stayedUp;
+    }
+
+    /** Takes each applied entry that a leader's store wrote. */
+    void appliedWrite(Position entry) {
+        stayedUp |= open && entry.term() > openedInTerm;
     }
 
     /** The peers that have not answered, or else those whose logs it must reach. */

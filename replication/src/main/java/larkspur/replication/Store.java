@@ -46,6 +46,12 @@ public interface Store {
      */
     void whenConfirmed(Runnable task);
 
+    /**
+     * Whether every replica has started anew since the group last committed a write. All their disks may then be old copies,
+     * which nothing on them can show. The next leader is told the same, unless this one's first write commits.
+     */
+    boolean isColdStart();
+
     /** The size of the writes that have not committed, for back-pressure. */
     long uncommittedBytes();
 

@@ -2,13 +2,14 @@ package larkspur.rules;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
 
 /**
  * A service that calls a provider. Each {@link Transaction#call} executes at most once, and ends in exactly one of {@link
- * #onVerdict}, {@link #onInvalid} and {@link #onAbandoned}.
+ * #onVerdict}, {@link #onInvalid}, {@link #onUnusable}, {@link #onAbandoned}, {@link #onExpired} and {@link #reconcile}.
  */
 public interface Caller extends Service {
     /** The one operation that has a retry budget. */
@@ -17,11 +18,30 @@ public interface Caller extends Service {
     /** The operations that go first, and are tried until the provider answers. */
     List<String> followUpOperations();
 
-    /** The call's key is the one that the verdict belongs to. Its {@code in_doubt} means nothing here. */
+    /**
+     * The call's key is the one that the verdict belongs to.
+     *
+     * @throws UnreadableException if the operation can't have this verdict
+     */
     void onVerdict(Transaction tx, Call call, Verdict verdict);
 
     /** The provider will never take this request. It had no effect. */
     void onInvalid(Transaction tx, Call call, String error);
+
+    /** The provider's last word on the call's key is a verdict that the operation can't have. The call stays in doubt. */
+    void onUnusable(Transaction tx, Call call, String error);
+
+    /** The call's deadline has passed. It may be in doubt. */
+    void onExpired(Transaction tx, Call call);
+
+    /**
+     * The call is of an earlier {@linkplain Transaction#incarnation incarnation}, so its key has been closed and its subject
+     * looked up.
+     *
+     * @return the call to make under its next key, or nothing if the verdicts have settled it
+     * @throws UnreadableException as {@link #onVerdict} does
+     */
+    Optional<Call> reconcile(Transaction tx, Call call, List<Verdict> verdicts);
 
     /** A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is. */
     void onAbandoned(Transaction tx, Call call, String error);

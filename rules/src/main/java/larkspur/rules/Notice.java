@@ -16,12 +16,15 @@ public final class Notice {
     private final ByteString subject;
     private final int replay;
     private final String traceparent;
+    private final boolean reconcile;
     /** Null if it came in an envelope. */
     private final @Nullable MessageLite payload;
 
     private @Nullable Envelope envelope;
 
-    public Notice(int type, ByteString subject, int replay, String traceparent, MessageLite payload) {
+    public Notice(
+            int type, ByteString subject, int replay, String traceparent, boolean reconcile, MessageLite payload) {
+        this.reconcile = reconcile;
         this.type = type;
         this.subject = subject;
         this.replay = replay;
@@ -34,6 +37,7 @@ public final class Notice {
         this.subject = envelope.getSubject();
         this.replay = envelope.getReplay();
         this.traceparent = envelope.getTraceparent();
+        this.reconcile = envelope.getReconcile();
         this.payload = null;
         this.envelope = envelope;
     }
@@ -54,6 +58,10 @@ public final class Notice {
         return traceparent;
     }
 
+    public boolean reconcile() {
+        return reconcile;
+    }
+
     /** Throws {@link UnreadableException} if it can't be decoded. */
     @SuppressWarnings("unchecked") // Each type of message has a parser of its own.
     public <M extends MessageLite> M payload(Parser<M> parser) {
@@ -69,6 +77,7 @@ public final class Notice {
                     .setSubject(subject)
                     .setReplay(replay)
                     .setTraceparent(traceparent)
+                    .setReconcile(reconcile)
                     .setPayload(Objects.requireNonNull(payload).toByteString())
                     .build();
         }

@@ -1,7 +1,10 @@
 package larkspur.rules;
 
+import java.util.List;
 import java.util.Set;
+import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.Verdict;
 
 /**
  * One service's rules: plain functions from a transaction and an input to effects. They do no I/O and keep no state but
@@ -29,6 +32,9 @@ public interface Service {
 
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Envelope event, String error);
+
+    /** The answer to {@link Transaction#lookUp}: each provider's verdicts, in the order of their execution. */
+    default void onLookedUp(Transaction tx, Call call, List<Verdict> verdicts) {}
 
     /**
      * Does a bounded amount of background work, several times a second. Whatever may throw belongs inside a piece.

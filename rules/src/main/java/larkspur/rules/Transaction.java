@@ -21,6 +21,18 @@ public interface Transaction extends Rows {
     /** Records the intent to call the service's provider. */
     void call(Call call);
 
+    /**
+     * Asks the providers what they have done for the call's subject, and gives the answer to {@link Service#onLookedUp}. The
+     * request is not stored, and is dropped if it fails or too many wait, so ask again for as long as the answer is needed.
+     */
+    void lookUp(Call call);
+
+    /**
+     * From 1, and one more after each cold start: a start with no replica having stayed up. The disks may then be old copies, so
+     * what was written in an earlier incarnation may be behind what the providers have done.
+     */
+    int incarnation();
+
     /** The subject's parked events, oldest first. */
     List<Envelope> parked(ByteString subject);
 

@@ -7,10 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Predicate;
 import larkspur.platform.Loop;
 import larkspur.rules.Backoff;
+import larkspur.rules.CallKeys;
 import larkspur.rules.v1.Call;
+import larkspur.saga.Participant.LedgerSource;
 import larkspur.saga.Participant.Outlet;
 import larkspur.saga.TaskQueue.Place;
 import larkspur.saga.gate.Gate;
@@ -24,10 +28,16 @@ final class Dispatcher {
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int ABANDONS_AT_A_TIME = 200;
 
+    /** As long as the first back-off. */
+    private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
+
     private record Operation(boolean isForward, Gate.Circuit circuit, TaskQueue first, TaskQueue retries) {}
+
+    private record Permits(Gate.Permit call, LookUp lookUp) {}
 
     private final Reign reign;
     private final Outlet outlet;
+    private final List<LedgerSource> ledgers;
     private final Outage outage;
     private final CatchUp catchUp;
     private final Testament testament;
@@ -42,7 +52,8 @@ final class Dispatcher {
 
     private boolean polling;
 
-    Dispatcher(Reign reign, Outlet outlet, Testament testament, Inheritance inheritance) {
+    Dispatcher(Reign reign, Outlet outlet, List<LedgerSource> ledgers, Testament testament, Inheritance inheritance) {
+        this.ledgers = ledgers;
         this.testament = testament;
         this.inheritance = inheritance;
         this.reign = reign;
@@ -82,8 +93,8 @@ final class Dispatcher {
             outage.ping();
         }
         pollWhileWaiting();
-        boolean more = abandonSpent(forward.retries());
-        return (outage.isDown() && abandonSpent(forward.first())) || more;
+        boolean more = giveUpWaiting(forward.retries());
+        return giveUpWaiting(forward.first()) || more;
     }
 
     void deposed() {
@@ -108,9 +119,30 @@ final class Dispatcher {
         });
     }
 
-    /** The same call under a key that has never been used, and so is not in doubt. */
-    Call.Builder rekey(Call call) {
-        return keyed(call, nextNumber());
+    /** The same call under its next key, which is not in doubt. The count commits before the key is used. */
+    static Call.Builder rekey(Call call) {
+        int tries = call.getTries() + 1;
+        return call.toBuilder()
+                .setTries(tries)
+                .setKey(CallKeys.of(call.getReference(), call.getOperation(), tries))
+                .clearInDoubt();
+    }
+
+    boolean needsReconciling(Call call) {
+        return call.getIncarnation() != reign.header().incarnation();
+    }
+
+    boolean isExpired(Call call) {
+        return call.getDeadline() != 0
+                && call.getDeadline() <= reign.world().wallClock().millis();
+    }
+
+    /** A task that has left its queue could not go on, through no fault of its provider. */
+    void postpone(Task task) {
+        operationOf(task.getCall())
+                .retries()
+                .add(new Place(reign.elapsedMillis() + POSTPONEMENT.toMillis(), nextNumber()), task);
+        catchUp.queued();
     }
 
     void answered(Call call) {
@@ -125,7 +157,7 @@ final class Dispatcher {
         pollWhileWaiting();
     }
 
-    /** A task that has left its queue has failed. It backs off, or is given up if its budget is spent. */
+    /** A task that has left its queue has failed. It backs off, or is given up if its budget was spent when this attempt began. */
     void failed(Task task, long tookMillis, String error) {
         long now = reign.elapsedMillis();
         long failing = task.hasFailingSince() ? failingMillis(task) : Math.max(failingMillis(task), tookMillis);
@@ -134,14 +166,16 @@ final class Dispatcher {
         Call call = task.getCall();
         long wait = Backoff.of(call.getSubject()).nextAttemptAt(failing) - failing;
         long due = now + wait;
-        if (isSpent(failed)) {
+        if (wasSpent(failed, tookMillis)) {
             if (abandon(failed)) {
                 return;
             }
         } else if (isForward(call)) {
-            due = Math.min(due, now - failing + outlet.retryBudget().toMillis());
+            long left = outlet.retryBudget().toMillis() - failing;
+            long nextIn = needsReconciling(call) ? wait : Math.clamp(left, 0, wait);
+            due = now + nextIn;
             reign.attempt(
-                    tx -> outlet.caller().onDelayed(tx, call, Duration.ofMillis(failing), Duration.ofMillis(wait)));
+                    tx -> outlet.caller().onDelayed(tx, call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
         }
         operationOf(call).retries().add(new Place(due, nextNumber()), failed);
         catchUp.queued();
@@ -162,7 +196,7 @@ final class Dispatcher {
             Place place = new Place(0, nextNumber());
             operationOf(call)
                     .first()
-                    .add(place, newTask().setCall(keyedIfNew(call, place)).build());
+                    .add(place, newTask().setCall(keyedIfNew(call)).build());
             catchUp.queued();
         }
     }
@@ -171,41 +205,42 @@ final class Dispatcher {
     private boolean launch(Call call) {
         Operation operation = operationOf(call);
         TaskQueue queue = operation.first();
-        Gate.Permit permit = queue.peek() == null ? tryAcquire(operation, queue) : null;
-        if (permit != null) {
+        Permits permits = queue.peek() == null ? tryAcquire(operation, queue, call) : null;
+        if (permits != null) {
             Place place = new Place(0, nextNumber());
-            queue.addTaken(place, flight(queue, place, permit).start(newTask(), keyedIfNew(call, place)));
+            queue.addTaken(place, flight(queue, place, permits).start(newTask(), keyedIfNew(call)));
         }
-        return permit != null;
+        return permits != null;
     }
 
     private Task.Builder newTask() {
         return Task.newBuilder().setOutageMillis(outage.startMillis());
     }
 
-    private static Call.Builder keyedIfNew(Call call, Place place) {
-        return call.getKey().isEmpty() ? keyed(call, place.number()) : call.toBuilder();
+    private static Call.Builder keyedIfNew(Call call) {
+        return call.getKey().isEmpty() ? rekey(call) : call.toBuilder();
     }
 
-    private Flight flight(TaskQueue queue, Place place, Gate.Permit permit) {
-        return new Flight(reign, outlet, this, queue, place, permit);
+    private Flight flight(TaskQueue queue, Place place, Permits permits) {
+        return new Flight(reign, outlet, this, queue, place, permits.call(), permits.lookUp());
     }
 
     private void startWaiting(Operation operation, TaskQueue queue) {
         while (catchUp.allows() && isDue(queue)) {
-            Gate.Permit permit = tryAcquire(operation, queue);
-            if (permit == null) {
-                return;
-            }
+
             // The oldest may be failing by themselves, so a newer order makes the better probe.
             boolean probe = queue.lane() == Lane.FIRST && operation.circuit().isDown();
             Map.Entry<Place, Task> next = Objects.requireNonNull(probe ? queue.peekLast() : queue.peek());
+            Task task = next.getValue();
+            Permits permits = tryAcquire(operation, queue, task.getCall());
+            if (permits == null) {
+                return;
+            }
             queue.take(next.getKey());
             catchUp.started();
-            Task task = next.getValue();
             queue.update(
                     next.getKey(),
-                    flight(queue, next.getKey(), permit).start(task.toBuilder(), task.getCall().toBuilder()));
+                    flight(queue, next.getKey(), permits).start(task.toBuilder(), task.getCall().toBuilder()));
         }
     }
 
@@ -250,15 +285,31 @@ final class Dispatcher {
         }
     }
 
-    private boolean abandonSpent(TaskQueue queue) {
+    /**
+     * A task whose budget is spent still gets its turn, unless a call that left after the budget's end has shown that turn to be
+     * hopeless. The provider may have come back at the last moment.
+     */
+    private boolean giveUpWaiting(TaskQueue queue) {
+        Optional<Duration> hopeless =
+                forward.circuit().lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
+        Predicate<Task> over = task -> hasExpired(task)
+                || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         boolean any = false;
-        for (Map.Entry<Place, Task> spent : queue.waiting(this::isSpent, ABANDONS_AT_A_TIME)) {
-            if (abandon(spent.getValue())) {
-                queue.remove(spent.getKey());
+        for (Map.Entry<Place, Task> waiting : queue.waiting(over, ABANDONS_AT_A_TIME)) {
+            Task task = waiting.getValue();
+            if (hasExpired(task)
+                    ? reign.attempt(tx -> outlet.caller().onExpired(tx, task.getCall())) == null
+                    : abandon(task)) {
+                queue.remove(waiting.getKey());
                 any = true;
             }
         }
         return any;
+    }
+
+    /** A call that needs reconciling may have succeeded long ago, so it is neither expired nor spent. */
+    private boolean hasExpired(Task task) {
+        return isExpired(task.getCall()) && !needsReconciling(task.getCall());
     }
 
     private boolean abandon(Task task) {
@@ -266,9 +317,10 @@ final class Dispatcher {
         return reign.attempt(tx -> outlet.caller().onAbandoned(tx, task.getCall(), error)) == null;
     }
 
-    private boolean isSpent(Task task) {
+    private boolean wasSpent(Task task, long millisAgo) {
         return isForward(task.getCall())
-                && failingMillis(task) >= outlet.retryBudget().toMillis();
+                && !needsReconciling(task.getCall())
+                && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
     }
 
     /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */
@@ -294,16 +346,20 @@ final class Dispatcher {
         return number;
     }
 
-    private Gate.@Nullable Permit tryAcquire(Operation operation, TaskQueue queue) {
-        return operation.isForward() && !reign.share().hasRoomForForwardCall()
-                ? null
-                : operation.circuit().tryAcquire(queue.lane());
-    }
-
-    /** The number commits before the key is used, so no other call of this store will ever have it. */
-    private static Call.Builder keyed(Call call, long number) {
-        return call.toBuilder()
-                .setKey(call.getReference() + '-' + call.getOperation() + '-' + number)
-                .clearInDoubt();
+    private @Nullable Permits tryAcquire(Operation operation, TaskQueue queue, Call call) {
+        if (operation.isForward() && !reign.share().hasRoomForForwardCall()) {
+            return null;
+        }
+        // Whether to capture or undo depends only on what this provider has done.
+        LookUp lookUp = operation.isForward() && needsReconciling(call) ? LookUp.tryAcquire(ledgers) : LookUp.NOWHERE;
+        if (lookUp == null) {
+            return null;
+        }
+        Gate.Permit permit = operation.circuit().tryAcquire(queue.lane());
+        if (permit == null) {
+            lookUp.cancel();
+            return null;
+        }
+        return new Permits(permit, lookUp);
     }
 }

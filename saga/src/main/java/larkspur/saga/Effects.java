@@ -135,6 +135,16 @@ final class Effects implements Transaction {
     }
 
     @Override
+    public void lookUp(Call call) {
+        afterWrites = with(afterWrites, () -> reign.lookUps().add(call));
+    }
+
+    @Override
+    public int incarnation() {
+        return reign.header().incarnation();
+    }
+
+    @Override
     public List<Envelope> parked(ByteString subject) {
         return Inbox.parked(this, subject);
     }
@@ -146,7 +156,7 @@ final class Effects implements Transaction {
 
     @Override
     public void redeliver(Envelope event) {
-        afterWrites = with(afterWrites, () -> reign.inbox().handle(new Notice(event), 0));
+        afterWrites = with(afterWrites, () -> reign.inbox().handleAgain(event, 0));
     }
 
     @Override

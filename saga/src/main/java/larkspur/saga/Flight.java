@@ -1,8 +1,12 @@
 package larkspur.saga;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Participant.Outlet;
@@ -20,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * is never sent again: it is closed, which yields its verdict or blocks it for good, and only then is a new key committed and
  * used. So it doesn't matter how soon the provider forgets keys, or how late a request from a frozen leader arrives.
  *
+ * <p>After a cold start the store may be an old copy, and know less than the provider. So a call of an earlier incarnation is not
+ * made until its subject has been looked up and its service has seen the verdicts.
+ *
  * <p>It lets go of the task once the request has left, and reads its row again for the answer. Thousands of flights outlive
  * each young collection, which has to copy all that they hold.
  */
@@ -33,12 +40,24 @@ final class Flight implements Consumer<Answer> {
     private final TaskQueue queue;
     private final Place place;
     private final Gate.Permit permit;
+
+    /** At the other providers, if the call needs reconciling. */
+    private final LookUp lookUp;
+
     private final long startMillis;
     private int requestBytes;
     /** Whether an earlier request had already put the key in doubt. */
     private boolean wasInDoubt;
 
-    Flight(Reign reign, Outlet outlet, Dispatcher dispatcher, TaskQueue queue, Place place, Gate.Permit permit) {
+    Flight(
+            Reign reign,
+            Outlet outlet,
+            Dispatcher dispatcher,
+            TaskQueue queue,
+            Place place,
+            Gate.Permit permit,
+            LookUp lookUp) {
+        this.lookUp = lookUp;
         this.reign = reign;
         this.outlet = outlet;
         this.dispatcher = dispatcher;
@@ -62,10 +81,16 @@ final class Flight implements Consumer<Answer> {
             if (reign.elapsedMillis() - nowMillis > TOO_OLD.toMillis()) {
                 finish(Result.UNUSED);
                 putBack(asKnown(queue.get(place)));
+            } else if (dispatcher.needsReconciling(call)) {
+                lookUp.run(call, answer -> lookUpOwn(call, answer));
+            } else if (dispatcher.isExpired(call)) {
+                finish(Result.UNUSED);
+                expire(asKnown(queue.get(place)));
             } else if (wasInDoubt) {
                 dispatcher.inheritance().await(place.number(), inherited -> resolve(call, inherited));
             } else {
                 dispatcher.testament().sent(place.number());
+                permit.sent();
                 outlet.provider().send(call, this);
             }
         });
@@ -78,11 +103,61 @@ final class Flight implements Consumer<Answer> {
             cancel();
         } else if (inherited.isPresent()) {
             finish(Result.UNUSED);
-            decide(queue.get(place), inherited.get());
+            decide(queue.get(place), inherited.get(), false);
         } else {
             permit.countLookup();
             dispatcher.testament().sent(place.number());
+            permit.sent();
             outlet.provider().close(call, this::closed);
+        }
+    }
+
+    /** Takes the other providers' answer, and asks the call's own. */
+    private void lookUpOwn(Call call, Answer elsewhere) {
+        if (!reign.isCurrent()) {
+            cancel();
+        } else if (elsewhere instanceof Provider.Listed(List<Verdict> others)) {
+            permit.countLookup();
+            permit.sent();
+            outlet.provider().lookUp(call, answer -> {
+                if (answer instanceof Provider.Listed(List<Verdict> own) && reign.isCurrent()) {
+                    reconcile(Stream.concat(others.stream(), own.stream()).toList());
+                } else {
+                    accept(answer);
+                }
+            });
+        } else {
+            finish(Result.UNUSED);
+            Task task = queue.get(place);
+            if (elsewhere instanceof Provider.Throttled) {
+                putBack(task);
+            } else {
+                queue.remove(place);
+                dispatcher.postpone(task);
+            }
+        }
+    }
+
+    private void reconcile(List<Verdict> verdicts) {
+        Task task = queue.get(place);
+        List<Call> next = new ArrayList<>(1);
+        RuntimeException failure = reign.attempt(
+                tx -> outlet.caller().reconcile(tx, task.getCall(), verdicts).ifPresent(next::add));
+        if (next.isEmpty()) {
+            finish(Result.ANSWERED);
+            concludeLookUp(task, failure);
+        } else {
+            Call.Builder call = Dispatcher.rekey(next.getFirst())
+                    .setIncarnation(reign.header().incarnation());
+            queue.update(place, prepare(task.toBuilder(), call, reign.elapsedMillis()));
+        }
+    }
+
+    private void expire(Task task) {
+        RuntimeException failure = reign.attempt(tx -> outlet.caller().onExpired(tx, task.getCall()));
+        queue.remove(place);
+        if (failure != null) {
+            dispatcher.postpone(task);
         }
     }
 
@@ -93,6 +168,7 @@ final class Flight implements Consumer<Answer> {
 
     private void finish(Result result) {
         permit.finish(result);
+        lookUp.cancel();
         reign.share().addBytesInFlight(-requestBytes);
     }
 
@@ -100,46 +176,67 @@ final class Flight implements Consumer<Answer> {
         if (answer instanceof Provider.Blocked && reign.isCurrent()) {
             dispatcher.testament().answered(place.number(), answer);
             Task task = queue.get(place);
-            queue.update(place, prepare(task.toBuilder(), dispatcher.rekey(task.getCall()), reign.elapsedMillis()));
-        } else if (answer instanceof Provider.Invalid(String error)) {
-            accept(new Provider.Refused(error));
+            queue.update(place, prepare(task.toBuilder(), Dispatcher.rekey(task.getCall()), reign.elapsedMillis()));
         } else {
-            accept(answer);
+            end(answer, true);
         }
+    }
+
+    static Result resultOf(Answer answer) {
+        return switch (answer) {
+            case Provider.Decided _, Provider.Listed _, Provider.Invalid _ -> Result.ANSWERED;
+            case Provider.Blocked _ -> Result.UNUSED;
+            case Provider.Throttled _ -> Result.THROTTLED;
+            case Provider.Refused _, Provider.InDoubt _ -> Result.FAILED;
+        };
     }
 
     @Override
     public void accept(Answer answer) {
+        end(answer, false);
+    }
+
+    private void end(Answer answer, boolean lookedUp) {
         dispatcher.testament().answered(place.number(), answer);
-        finish(
-                switch (answer) {
-                    case Provider.Decided _, Provider.Invalid _ -> Result.ANSWERED;
-                    case Provider.Blocked _ -> Result.UNUSED;
-                    case Provider.Throttled _ -> Result.THROTTLED;
-                    case Provider.Refused _, Provider.InDoubt _ -> Result.FAILED;
-                });
+        finish(resultOf(answer));
         if (!reign.isCurrent()) {
             return;
         }
         Task task = queue.get(place);
         Call call = task.getCall();
         switch (answer) {
-            case Provider.Decided(Verdict verdict) -> decide(task, verdict);
+            case Provider.Decided(Verdict verdict) -> decide(task, verdict, lookedUp);
+            case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");
             case Provider.Invalid(String error) ->
                 conclude(
                         task,
                         reign.attempt(tx ->
                                 outlet.caller().onInvalid(tx, asKnown(task).getCall(), error)));
             case Provider.Blocked _ ->
-                putBack(task.toBuilder().setCall(dispatcher.rekey(call)).build());
+                putBack(task.toBuilder().setCall(Dispatcher.rekey(call)).build());
             case Provider.Throttled _ -> putBack(asKnown(task));
             case Provider.Refused(String error) -> fail(asKnown(task), error);
             case Provider.InDoubt(String error) -> fail(task, error);
         }
     }
 
-    private void decide(Task task, Verdict verdict) {
-        conclude(task, reign.attempt(tx -> outlet.caller().onVerdict(tx, task.getCall(), verdict)));
+    private void decide(Task task, Verdict verdict, boolean lookedUp) {
+        RuntimeException failure = reign.attempt(tx -> outlet.caller().onVerdict(tx, task.getCall(), verdict));
+        if (lookedUp) {
+            concludeLookUp(task, failure);
+        } else {
+            conclude(task, failure);
+        }
+    }
+
+    /** A look-up gives the provider's last word on a key. If the service can't use that, asking again would not help. */
+    private void concludeLookUp(Task task, @Nullable RuntimeException failure) {
+        if (failure instanceof UnreadableException) {
+            String error = String.valueOf(failure.getMessage());
+            conclude(task, reign.attempt(tx -> outlet.caller().onUnusable(tx, task.getCall(), error)));
+        } else {
+            conclude(task, failure);
+        }
     }
 
     /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */

@@ -27,7 +27,7 @@ final class Header {
     private final long startMillis;
     private boolean changed;
 
-    Header(Loop loop, Rows rows, Runnable requestSeal) {
+    Header(Loop loop, Rows rows, boolean coldStart, Runnable requestSeal) {
         StoreHeader stored = HEADER.get(rows, ByteString.EMPTY);
         if (stored != null && stored.getFormat() != FORMAT) {
             throw new IllegalStateException(
@@ -39,11 +39,20 @@ final class Header {
         this.row = stored == null ? StoreHeader.newBuilder().setFormat(FORMAT) : stored.toBuilder();
         this.startNanos = loop.nanoTime();
         this.startMillis = row.getElapsedMillis();
+        // A store that has never counted its incarnations may have had cold starts that nobody noticed.
+        if (coldStart || row.getIncarnation() == 0) {
+            row.setIncarnation(row.getIncarnation() + 1);
+            row.getOutboxBuilder().setReconcileUpTo(row.getOutboxOrBuilder().getLast());
+        }
         change();
     }
 
     long elapsedMillis() {
         return startMillis + (loop.nanoTime() - startNanos) / 1_000_000;
+    }
+
+    int incarnation() {
+        return row.getIncarnation();
     }
 
     StoreHeaderOrBuilder read() {

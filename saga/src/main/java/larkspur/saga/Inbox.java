@@ -106,11 +106,21 @@ final class Inbox {
         acknowledge(post, fromNode, origin, Receipt.newBuilder().setSubscriber(subscriber.service()));
     }
 
-    void handle(Notice event, int earlierFailures) {
+    private void handle(Notice event, int earlierFailures) {
         RuntimeException failure = reign.attempt(tx -> service.onEvent(tx, event));
         if (failure != null) {
-            setAside(event.envelope(), earlierFailures, failure);
+            Envelope dated = event.envelope().toBuilder()
+                    .setIncarnation(reign.header().incarnation())
+                    .build();
+            setAside(dated, earlierFailures, failure);
         }
+    }
+
+    /** Handles an event that was set aside, perhaps in an earlier incarnation. */
+    void handleAgain(Envelope event, int earlierFailures) {
+        boolean reconcile =
+                event.getReconcile() || event.getIncarnation() != reign.header().incarnation();
+        handle(new Notice(event.toBuilder().setReconcile(reconcile).build()), earlierFailures);
     }
 
     private void setAside(Envelope event, int earlierFailures, RuntimeException failure) {
@@ -162,7 +172,7 @@ final class Inbox {
         });
         due.forEach((key, failed) -> {
             FAILED.delete(reign.rows(), key);
-            handle(new Notice(failed.getEvent()), failed.getFailures());
+            handleAgain(failed.getEvent(), failed.getFailures());
         });
         return due.size() == RETRIES_AT_A_TIME;
     }

@@ -91,6 +91,7 @@ final class Outage {
         if (permit != null) {
             pinging = true;
             pingedMillis = reign.elapsedMillis();
+            permit.sent();
             outlet.provider().ping(outlet.caller().forwardOperation(), up -> {
                 pinging = false;
                 inherited &= !up;

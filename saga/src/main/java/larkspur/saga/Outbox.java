@@ -129,8 +129,14 @@ final class Outbox {
     }
 
     List<Notice> read(long sequence) {
-        return open(
-                Objects.requireNonNull(BATCHES.get(reign.rows(), Bytes.of(sequence)), "the outbox has lost a batch"));
+        Batch batch =
+                Objects.requireNonNull(BATCHES.get(reign.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
+        if (sequence > header.read().getOutboxOrBuilder().getReconcileUpTo()) {
+            return open(batch);
+        }
+        return batch.getEventsList().stream()
+                .map(event -> new Notice(event.toBuilder().setReconcile(true).build()))
+                .toList();
     }
 
     static List<Notice> open(Batch batch) {

@@ -1,20 +1,32 @@
 package larkspur.saga;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import larkspur.rules.Caller;
 import larkspur.rules.Service;
 import larkspur.saga.gate.Gate;
 
-/** A service, and the way to its provider if it has one. */
-public record Participant(Service service, Optional<Outlet> outlet) {
+/**
+ * A service, and the way to its provider if it has one.
+ *
+ * @param ledgers the other providers at which it looks subjects up: on request, and before a forward call that needs reconciling
+ */
+public record Participant(Service service, Optional<Outlet> outlet, List<LedgerSource> ledgers) {
     public static Participant of(Service service) {
-        return new Participant(service, Optional.empty());
+        return new Participant(service, Optional.empty(), List.of());
     }
 
     public static Participant calling(Caller caller, Provider provider, Gate gate, Duration retryBudget) {
-        return new Participant(caller, Optional.of(new Outlet(caller, provider, gate, retryBudget)));
+        return new Participant(caller, Optional.of(new Outlet(caller, provider, gate, retryBudget)), List.of());
     }
+
+    public Participant consulting(LedgerSource... sources) {
+        return new Participant(service, outlet, List.of(sources));
+    }
+
+    /** A provider that is only asked what it has done. */
+    public record LedgerSource(Provider provider, Gate gate) {}
 
     /** The way out. The retry budget is how long a forward call may spend failing. */
     public record Outlet(Caller caller, Provider provider, Gate gate, Duration retryBudget) {}

@@ -1,5 +1,6 @@
 package larkspur.saga;
 
+import java.util.List;
 import java.util.function.Consumer;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Verdict;
@@ -12,6 +13,9 @@ public interface Provider {
     /** Closes the call's key for good: the answer is its verdict, or {@link Blocked} if it had none. */
     void close(Call call, Consumer<Answer> callback);
 
+    /** Asks for all the verdicts of the call's subject, which are {@link Listed}. It first closes the call's key, if it has one. */
+    void lookUp(Call call, Consumer<Answer> callback);
+
     /** Asks, with no effect, whether an operation would be served. */
     void ping(String operation, Consumer<Boolean> callback);
 
@@ -20,6 +24,9 @@ public interface Provider {
 
     /** The provider's yes or no. */
     record Decided(Verdict verdict) implements Answer {}
+
+    /** A subject's verdicts, in the order of their execution. */
+    record Listed(List<Verdict> verdicts) implements Answer {}
 
     /** Nothing has executed under the key, and nothing will. */
     record Blocked() implements Answer {}

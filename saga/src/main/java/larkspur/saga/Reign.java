@@ -33,6 +33,7 @@ final class Reign {
     private final Inbox inbox;
     private final Watchers watchers;
     private final Failures failures;
+    private final LookUpQueue lookUps;
     private final Questions questions = new Questions();
     private final @Nullable Dispatcher dispatcher;
     private boolean current = true;
@@ -52,14 +53,16 @@ final class Reign {
         this.share = share;
         this.service = participant.service();
         this.rows = new StoreRows(term.store(), service.number(), term::requestSeal, term.scratch());
-        this.header = new Header(world.loop(), rows, term::requestSeal);
+        this.header = new Header(world.loop(), rows, term.store().isColdStart(), term::requestSeal);
         this.failures = new Failures(world.loop(), id);
         this.watchers = new Watchers(world.ticker());
         this.outbox = new Outbox(this, post, subscribers);
         this.inbox = new Inbox(this, post, service);
+        this.lookUps = new LookUpQueue(this, participant.ledgers());
         this.dispatcher = participant
                 .outlet()
-                .map(outlet -> new Dispatcher(this, outlet, new Testament(world.loop(), post, id), inheritance))
+                .map(outlet -> new Dispatcher(
+                        this, outlet, participant.ledgers(), new Testament(world.loop(), post, id), inheritance))
                 .orElse(null);
         share.addStores(1);
         world.loop().execute(this::upkeep);
@@ -114,6 +117,7 @@ final class Reign {
         if (store().uncommittedBytes() < CONGESTED_BYTES) {
             busy = service.upkeep(this::attemptPiece);
             busy |= inbox.retryFailed();
+            lookUps.startWaiting();
             busy |= dispatcher != null && dispatcher.upkeep();
         }
         // On a common beat, so that an idle node wakes once for all its stores.
@@ -169,6 +173,10 @@ final class Reign {
 
     Inbox inbox() {
         return inbox;
+    }
+
+    LookUpQueue lookUps() {
+        return lookUps;
     }
 
     Watchers watchers() {

@@ -57,4 +57,9 @@ class SameStore implements Store {
     public long uncommittedBytes() {
         return inner.uncommittedBytes();
     }
+
+    @Override
+    public boolean isColdStart() {
+        return inner.isColdStart();
+    }
 }

@@ -25,7 +25,7 @@ class WaitingTest {
             assertThat(shop.read(waiting))
                     .isNotEmpty()
                     .allMatch(order -> order.getStatus().equals("pending")
-                            && order.getReason().equals("payment_unavailable"));
+                            && order.getReason().equals("delayed"));
 
             payment.forEach(shop.world.fleet::startIfDead);
             shop.awaitNodes();

@@ -102,10 +102,11 @@ class LoyaltyTest {
                 process.network(),
                 () -> Instant.EPOCH.plusNanos(loop.nanoTime()),
                 simulation.newRandom());
-        var intake =
-                new Intake(1000, 1, Duration.ofDays(1), Duration.ofMinutes(15), _ -> false, _ -> {}, FeedMode.AS_IT_IS);
+        var intake = new Intake(1000, 1, Duration.ofDays(1), _ -> false, _ -> {}, FeedMode.AS_IT_IS);
         var loyalty = new Loyalty();
-        List<Participant> participants = new ArrayList<>(List.of(Participant.of(intake)));
+        List<Participant> participants = new ArrayList<>(List.of(Participant.of(intake)
+                .consulting(new Participant.LedgerSource(
+                        new YesToAll(loop), new AdaptiveGate(loop::nanoTime, world.random(), () -> 3)))));
         for (var step : List.of(new Payment(), new Stock(), new Shipping())) {
             var gate = new AdaptiveGate(loop::nanoTime, world.random(), () -> 3);
             participants.add(
@@ -190,6 +191,11 @@ class LoyaltyTest {
         @Override
         public void close(Call call, Consumer<Answer> callback) {
             send(call, callback);
+        }
+
+        @Override
+        public void lookUp(Call call, Consumer<Answer> callback) {
+            loop.execute(() -> callback.accept(new Listed(List.of())));
         }
 
         @Override

@@ -3,6 +3,7 @@ package larkspur.saga.gate;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -63,6 +64,11 @@ public final class AdaptiveGate implements Gate {
         private final Probes.Prober prober = probes.newProber();
         private final Turns.Taker taker = turns.newTaker();
 
+        /** Retries and probes that have failed since one was answered. */
+        private int failedInARow;
+
+        private long lastFailedSentAt;
+
         @Override
         public @Nullable Permit tryAcquire(Lane lane) {
             if (inFlight >= (lane == Lane.URGENT ? MAX_IN_FLIGHT : MAX_IN_FLIGHT_UNLESS_URGENT)) {
@@ -99,21 +105,41 @@ public final class AdaptiveGate implements Gate {
             return Duration.ofNanos(silence.lengthNanos(clock.getAsLong()));
         }
 
+        @Override
+        public Optional<Duration> lastFoundHopeless() {
+            return failedInARow >= (isDown() ? 1 : Silence.RUN)
+                    ? Optional.of(Duration.ofNanos(clock.getAsLong() - lastFailedSentAt))
+                    : Optional.empty();
+        }
+
         private final class Call implements Permit {
             private final Lane lane;
             private final boolean probe;
-            private final Silence.Watch watch;
+
             private final long slot;
             private int requests = 1;
             private boolean finished;
+            private Silence.Watch watch;
+            private boolean sent;
+            private long sentAt;
 
             Call(Lane lane, boolean probe, Silence.Watch watch, long slot) {
+                this.watch = watch;
                 this.lane = lane;
                 this.probe = probe;
-                this.watch = watch;
+
                 this.slot = slot;
                 if (lane == Lane.RETRY) {
                     retries.spend();
+                }
+            }
+
+            @Override
+            public void sent() {
+                if (!sent) {
+                    sent = true;
+                    sentAt = clock.getAsLong();
+                    watch = silence.sent(watch, lane, sentAt);
                 }
             }
 
@@ -132,6 +158,11 @@ public final class AdaptiveGate implements Gate {
                 inFlight--;
                 retries.settle(lane, result);
                 long now = clock.getAsLong();
+
+                if ((probe || lane == Lane.RETRY) && result != Result.UNUSED) {
+                    failedInARow = result == Result.FAILED ? failedInARow + 1 : 0;
+                    lastFailedSentAt = result == Result.FAILED ? Math.max(lastFailedSentAt, sentAt) : lastFailedSentAt;
+                }
                 recent.record(result, now);
                 switch (result) {
                     case ANSWERED -> heard(now);

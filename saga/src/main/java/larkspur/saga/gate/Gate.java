@@ -2,6 +2,7 @@ package larkspur.saga.gate;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +52,19 @@ public interface Gate {
 
         /** For how long first attempts have been held back for want of answers, or zero. After a few seconds it is down. */
         Duration heldFor();
+
+        /**
+         * How long ago the latest failed call was sent, if retries are failing without exception. A retry at that moment would very
+         * likely have failed too.
+         */
+        Optional<Duration> lastFoundHopeless();
     }
 
     /** Leave for one call, which is sent within a commit's time, after a look-up if an earlier one is in doubt. */
     interface Permit {
+        /** The first request is leaving. Until now the wait was for this node's own commit, which says nothing of the provider. */
+        void sent();
+
         /** Counts one more request toward the provider's capacity: the look-up. */
         void countLookup();
 

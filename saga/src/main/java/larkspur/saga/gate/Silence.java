@@ -13,7 +13,7 @@ import larkspur.saga.gate.Gate.Lane;
  */
 final class Silence {
     /** Where half of all orders fail, one call in 65,536 starts such a run, and the next probes end it. */
-    private static final int RUN = 16;
+    static final int RUN = 16;
 
     private static final double MIN_PATIENCE_NANOS = 50e6;
     private static final double MAX_PATIENCE_NANOS = 10e9;
@@ -30,6 +30,7 @@ final class Silence {
         private final boolean firstAttempt;
         private final boolean sample;
         private boolean ignored;
+        private boolean sent;
         private long call = -1;
         private long first;
 
@@ -78,6 +79,20 @@ final class Silence {
         return watch;
     }
 
+    /**
+     * The call is leaving. Returns the watch to go on with: a new one if its commit took so long that it would be overdue already,
+     * as when this node has lost its peers.
+     */
+    Watch sent(Watch watch, Lane lane, long now) {
+        Watch current = watch;
+        if (watch.call >= 0 || now - watch.permittedAt > patienceNanos) {
+            watch.ignore();
+            current = watch(lane, now);
+        }
+        current.sent = true;
+        return current;
+    }
+
     /** Retries may be failing by themselves, so their silence holds back only other retries. */
     boolean holds(Lane lane, long now) {
         judgeOverdue(now);
@@ -89,10 +104,10 @@ final class Silence {
         return holds(Lane.FIRST, now) ? now - silentSince : 0;
     }
 
-    /** The call never left this node, which may have been waiting for its peers. That is no news of the provider. */
+    /** The call has ended with no news of the provider, as when this node lost its peers after a look-up. */
     void unsent(Watch watch) {
         watch.ignore();
-        if (watch.call > answeredCall) {
+        if (watch.sent && watch.call > answeredCall) {
             unsentCalls++;
             unsentFirsts += watch.firstAttempt ? 1 : 0;
             if (!hasRunOfFirsts()) {
@@ -151,7 +166,7 @@ final class Silence {
 
     private void judgeOldest() {
         Watch watch = young.removeFirst();
-        if (!watch.ignored) {
+        if (watch.sent && !watch.ignored) {
             judgedCalls++;
             judgedFirsts += watch.firstAttempt ? 1 : 0;
         }

@@ -184,6 +184,7 @@ final class Model {
             if (firsts.isEmpty() && retries.isEmpty() && circuit.isDown()) {
                 Permit health = circuit.tryAcquire(Lane.FIRST);
                 if (health != null) {
+                    health.sent();
                     provider.request(op, 0.999, health::finish);
                 }
             }
@@ -206,6 +207,7 @@ final class Model {
         }
 
         private void send(Call call, Permit permit, ArrayDeque<Call> queue) {
+            permit.sent();
             if (call.inDoubt) {
                 permit.countLookup();
             }
@@ -237,6 +239,9 @@ final class Model {
 
     private enum Ungated implements Permit {
         PERMIT;
+
+        @Override
+        public void sent() {}
 
         @Override
         public void countLookup() {}

@@ -6,6 +6,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRowOrBuilder;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Cell;
@@ -109,7 +110,7 @@ final class Backlogs {
     }
 
     /** It is final, nothing is owed on it, and no operator is needed. */
-    static boolean isFinished(OrderRow row) {
+    static boolean isFinished(OrderRowOrBuilder row) {
         return tally(row) == Tally.FINISHED && row.getLettersCount() == 0 && row.getOwedHoldExpiresAt() == 0;
     }
 
@@ -130,7 +131,7 @@ final class Backlogs {
         return clusterLimit / shards + (tx.shard() < clusterLimit % shards ? 1 : 0);
     }
 
-    private static Tally tally(OrderRow row) {
+    private static Tally tally(OrderRowOrBuilder row) {
         return switch (row.getStatus()) {
             case PENDING -> Tally.PENDING;
             case REPLAYING -> Tally.REPLAYING;
@@ -146,7 +147,7 @@ final class Backlogs {
     }
 
     /** What waits for an operator, or was dismissed by one, is not on its way. */
-    private static Tally finishing(OrderRow row, boolean owed) {
+    private static Tally finishing(OrderRowOrBuilder row, boolean owed) {
         return owed && row.getLettersCount() == 0 && !row.getDismissed() ? Tally.FINISHING : Tally.FINISHED;
     }
 

@@ -33,16 +33,14 @@ final class BulkJobs {
     private static final int ORDERS_AT_A_TIME = 16;
 
     private final Backlogs backlogs;
-    private final Interventions interventions;
 
-    BulkJobs(Backlogs backlogs, Interventions interventions) {
+    BulkJobs(Backlogs backlogs) {
         this.backlogs = backlogs;
-        this.interventions = interventions;
     }
 
-    /** What a job does with a letter, and how it counts that. */
+    /** What a job does with a letter, and how it counts that. It returns false if the job must wait at this letter. */
     private interface Treatment {
-        void apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
+        boolean apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
     }
 
     static Reply.Builder start(Transaction tx, Request request) {
@@ -102,9 +100,12 @@ final class BulkJobs {
      * whole step, so the job then goes one at a time, and refuses that order without reading it.
      */
     boolean advance(Transactions store) {
-        return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, this::take))
-                .or(() -> store.attempt(tx -> advance(tx, 1, this::take)))
-                .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> refuse(entry.getJobBuilder()))))
+        return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, BulkJobs::take))
+                .or(() -> store.attempt(tx -> advance(tx, 1, BulkJobs::take)))
+                .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> {
+                    refuse(entry.getJobBuilder());
+                    return true;
+                })))
                 .orElse(false);
     }
 
@@ -117,8 +118,10 @@ final class BulkJobs {
                     : 0;
             if (room > 0) {
                 JobBook.Entry next = advance(tx, entry, (int) Math.min(room, most), treatment);
-                BOOK.set(tx, book.toBuilder().setEntries(index, next).build());
-                return true;
+                if (!next.equals(entry)) {
+                    BOOK.set(tx, book.toBuilder().setEntries(index, next).build());
+                    return true;
+                }
             }
         }
         return false;
@@ -130,8 +133,10 @@ final class BulkJobs {
         // One more than it may take, so that a job which takes its last order needs no further room to find that out.
         List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
         for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
-            if (letter.row().getNumber() <= entry.getLastNumber() && !hasTakenAll(job)) {
-                treatment.apply(tx, next, letter);
+            if (letter.row().getNumber() <= entry.getLastNumber()
+                    && !hasTakenAll(job)
+                    && !treatment.apply(tx, next, letter)) {
+                return next.build();
             }
             next.setCursor(Bytes.next(letter.key()));
         }
@@ -142,7 +147,7 @@ final class BulkJobs {
     }
 
     /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
-    private void take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
+    private static boolean take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
         Job.Builder job = entry.getJobBuilder();
         Verb verb = job.getSpec().getVerb();
         StoredOrder order = StoredOrder.get(tx, letter.order());
@@ -152,15 +157,19 @@ final class BulkJobs {
                 .filter(each -> ByteString.unsignedLexicographicalComparator().compare(each.key(), letter.key()) >= 0)
                 .count();
         if (letters == 0) {
-            return;
+            return true;
+        }
+        if (Reconciler.check(order)) {
+            return false;
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.row().getLettersCount();
-        if (!dropsUnseen && interventions.apply(verb, order).isEmpty()) {
+        if (!dropsUnseen && Interventions.apply(verb, order).isEmpty()) {
             job.setDone(job.getDone() + letters);
         } else {
             refuse(job);
         }
+        return true;
     }
 
     private static boolean hasTakenAll(Job.Builder job) {

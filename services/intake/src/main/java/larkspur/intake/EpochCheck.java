@@ -22,7 +22,7 @@ import larkspur.rules.Transaction;
  * current epoch. If there were any, it then reads the shard's orders, and gives each the key that is listed for it.
  */
 final class EpochCheck {
-    private static final Table<SoughtKey> SOUGHT = new Table<>('r', SoughtKey.getDefaultInstance());
+    private static final Table<SoughtKey> SOUGHT = new Table<>('v', SoughtKey.getDefaultInstance());
 
     /** A step runs between two customers' requests, ten times a second. That reads keys faster than one shard takes orders. */
     private static final int ROWS_A_STEP = 1024;

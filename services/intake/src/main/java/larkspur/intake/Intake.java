@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import larkspur.events.Events;
+import larkspur.events.Ledger;
+import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
@@ -18,7 +20,9 @@ import larkspur.rules.Answerer;
 import larkspur.rules.Notice;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
+import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.Verdict;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
 public final class Intake implements Answerer<Request, Reply> {
@@ -29,7 +33,7 @@ public final class Intake implements Answerer<Request, Reply> {
     private final Loans loans;
     private final Consumer<Shortage> onShortage;
     private final Storefront storefront;
-    private final Interventions interventions;
+
     private final BulkJobs jobs;
     private final Chores chores;
     private final Duration keyWindow;
@@ -40,7 +44,6 @@ public final class Intake implements Answerer<Request, Reply> {
      *
      * @param backlogLimit the cluster's, which the shards divide among them
      * @param keyWindow how long after an order is archived its key is remembered, at least
-     * @param retryBudget how long each step may fail before its order is stuck
      * @param shortOfDisk whether a shard must take no more orders
      * @param onShortage told several times a second of a shard that should borrow backlog allowance. It is only a hint
      */
@@ -48,7 +51,6 @@ public final class Intake implements Answerer<Request, Reply> {
             long backlogLimit,
             int shards,
             Duration keyWindow,
-            Duration retryBudget,
             IntPredicate shortOfDisk,
             Consumer<Shortage> onShortage,
             FeedMode feed) {
@@ -56,8 +58,8 @@ public final class Intake implements Answerer<Request, Reply> {
         this.loans = new Loans(backlogs);
         this.onShortage = onShortage;
         this.storefront = new Storefront(backlogs, shortOfDisk, feed);
-        this.interventions = new Interventions(retryBudget);
-        this.jobs = new BulkJobs(backlogs, interventions);
+
+        this.jobs = new BulkJobs(backlogs);
         this.chores = new Chores(shards);
         this.keyWindow = keyWindow;
         this.feed = feed;
@@ -107,6 +109,12 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
+    public void onLookedUp(Transaction tx, Call call, List<Verdict> verdicts) {
+        StoredOrder.find(tx, new OrderRef(call.getSubject()))
+                .ifPresent(order -> Reconciler.lookedUp(order, call, new Ledger(verdicts)));
+    }
+
+    @Override
     public boolean upkeep(Transactions store) {
         store.attempt(tx -> {
             KeyEpochs.expire(tx, keyWindow);
@@ -115,6 +123,10 @@ public final class Intake implements Answerer<Request, Reply> {
         store.attempt(tx -> {
             FeedOutbox.turn(tx, feed);
             loans.shortage(tx).ifPresent(onShortage);
+            return true;
+        });
+        store.attempt(tx -> {
+            Reconciler.sweep(tx);
             return true;
         });
         return jobs.advance(store);
@@ -126,9 +138,9 @@ public final class Intake implements Answerer<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
-            case REPLAY -> interventions.answer(tx, Verb.REPLAY, request.getReplay());
-            case CANCEL -> interventions.answer(tx, Verb.CANCEL, request.getCancel());
-            case DISMISS -> interventions.answer(tx, Verb.DISMISS, request.getDismiss());
+            case REPLAY -> Interventions.answer(tx, Verb.REPLAY, request.getReplay());
+            case CANCEL -> Interventions.answer(tx, Verb.CANCEL, request.getCancel());
+            case DISMISS -> Interventions.answer(tx, Verb.DISMISS, request.getDismiss());
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->

@@ -1,7 +1,7 @@
 package larkspur.intake;
 
 import java.time.Duration;
-import larkspur.events.Steps;
+import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
@@ -13,7 +13,7 @@ import larkspur.intake.v1.OrderRowOrBuilder;
  * other orders nothing, and no later reader sees it undone, whatever that node's clock says.
  */
 final class Overdue {
-    /** A step that is this quiet may have no majority, and then can't report that it is held up. */
+    /** A step that is this quiet may have no majority, and then can't report why it is held up. So no provider is blamed. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
 
     private Overdue() {}
@@ -23,14 +23,14 @@ final class Overdue {
         long now = order.tx().wallMillis();
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
         long expiresAt = holdExpiresAt(row);
-        if (mayLapse(row) && expiresAt != 0 && expiresAt <= now) {
+        if (mayLapse(row) && Holds.hasExpired(expiresAt, now)) {
             order.change(next -> next.setHold(Hold.UNKNOWN));
         }
         // After the clock has been set back, the wait is of unknown length.
         if (Attempts.isMoving(row)
                 && Math.abs(now - row.getOpen().getCountedAt()) >= LONGEST_SILENCE.toMillis()
                 && Attempts.settled(order.tx(), order.ref(), row).getReason() == Reason.NO_REASON) {
-            order.change(next -> next.setReason(Steps.unavailable(next.getStep())));
+            order.change(next -> next.setReason(Reason.DELAYED));
         }
     }
 

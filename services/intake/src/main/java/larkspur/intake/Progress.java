@@ -1,7 +1,9 @@
 package larkspur.intake;
 
 import static larkspur.events.v1.Event.KindCase.FOLLOW_UP_PARKED;
+import static larkspur.events.v1.Event.KindCase.FOUND_CALLED_OFF;
 import static larkspur.events.v1.Event.KindCase.HOLD_RELEASED;
+import static larkspur.events.v1.Event.KindCase.HOLD_RENEWED;
 import static larkspur.events.v1.Event.KindCase.OUTAGE_TICKED;
 import static larkspur.events.v1.Event.KindCase.OUT_OF_STOCK;
 import static larkspur.events.v1.Event.KindCase.PAYMENT_AUTHORIZED;
@@ -56,8 +58,14 @@ import larkspur.rules.v1.Envelope;
  */
 final class Progress {
     /** An order can't end, or read stuck, without these. */
-    private static final Set<Integer> DECISIVE =
-            Events.types(Set.of(PAYMENT_DECLINED, OUT_OF_STOCK, UNDELIVERABLE, SHIPMENT_BOOKED, STEP_PARKED));
+    private static final Set<Integer> DECISIVE = Events.types(Set.of(
+            PAYMENT_DECLINED,
+            OUT_OF_STOCK,
+            UNDELIVERABLE,
+            SHIPMENT_BOOKED,
+            STEP_PARKED,
+            HOLD_RENEWED,
+            FOUND_CALLED_OFF));
 
     private final Reactions reactions = new Reactions();
 
@@ -66,7 +74,13 @@ final class Progress {
         on(STOCK_RESERVED, (order, _) -> reserved(order));
         on(SHIPMENT_BOOKED, (order, event) -> confirm(order, event.getShipmentBooked()));
         on(PAYMENT_CAPTURED, (order, _) -> captured(order));
-        on(PAYMENT_DECLINED, (order, _) -> reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED));
+        on(
+                HOLD_RENEWED,
+                (order, event) -> Replays.renewed(order, event.getHoldRenewed().getHoldExpiresAt()));
+        on(
+                FOUND_CALLED_OFF,
+                (order, event) -> calledOff(order, event.getFoundCalledOff().getDeclined()));
+        on(PAYMENT_DECLINED, (order, _) -> declined(order));
         on(OUT_OF_STOCK, (order, _) -> reject(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
         on(UNDELIVERABLE, (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
         onFresh(STEP_DELAYED, (order, event) -> delayed(order, event.getStepDelayed()));
@@ -102,6 +116,7 @@ final class Progress {
             Parked parked = forward ? event.getStepParked() : event.getFollowUpParked();
             return Optional.of(OrderRow.Letter.newBuilder()
                     .setStep(parked.getStep())
+                    .setReason(parked.getReason())
                     .setForward(forward)
                     .build());
         } catch (UnreadableException _) {
@@ -133,10 +148,13 @@ final class Progress {
             if (row.getHold() == Hold.UNKNOWN) {
                 row.setHold(Hold.HELD);
             }
+            // An expiry that is known already came from a renewal or a look-up, and is newer.
+            long known = Overdue.holdExpiresAt(row);
+            long expiresAt = known == 0 ? authorized.getHoldExpiresAt() : known;
             if (row.hasOpen()) {
-                row.setOpen(row.getOpen().toBuilder().setHoldExpiresAt(authorized.getHoldExpiresAt()));
+                row.getOpenBuilder().setHoldExpiresAt(expiresAt);
             } else {
-                row.setOwedHoldExpiresAt(authorized.getHoldExpiresAt());
+                row.setOwedHoldExpiresAt(expiresAt);
             }
             reach(order, row, Step.STOCK);
         });
@@ -172,6 +190,35 @@ final class Progress {
             History.add(row, Step.PAYMENT, Outcome.CAPTURED, order.age());
             row.setCharge(Charge.CHARGED).setHold(Hold.HELD);
         });
+    }
+
+    private static void declined(StoredOrder order) {
+        if (Replays.isRenewing(order.row())) {
+            renewalDeclined(order);
+        } else {
+            reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED);
+        }
+    }
+
+    /** Unlike a first decline, this one leaves goods to be released and perhaps a booking to be undone. */
+    private static void renewalDeclined(StoredOrder order) {
+        Interventions.callOff(order, row -> {
+            History.add(row, Step.PAYMENT, Outcome.DECLINED, order.age());
+            row.setStatus(Status.REJECTED).setReason(Reason.PAYMENT_DECLINED).setHold(Hold.NONE);
+        });
+    }
+
+    /** The providers show that the order has ended. */
+    static void calledOff(StoredOrder order, boolean renewalDeclined) {
+        if (order.isFinal()) {
+            return;
+        }
+        order.change(row -> row.getOpenBuilder().setReconciled(true));
+        if (renewalDeclined) {
+            renewalDeclined(order);
+        } else {
+            Interventions.cancel(order);
+        }
     }
 
     private static void reject(StoredOrder order, Step step, Outcome outcome, Reason reason) {
@@ -215,6 +262,7 @@ final class Progress {
                 row.setHold(Hold.NONE);
             }
         });
+        Reconciler.check(order);
     }
 
     private static void followUpParked(StoredOrder order, Parked parked) {

@@ -45,6 +45,7 @@ final class StoredOrder {
         OrderRow.Builder row = OrderRow.newBuilder()
                 .setBasket(basket.toByteString())
                 .setVersion(1)
+                .setIncarnation(tx.incarnation())
                 .setFeedEvents(fed ? 1 : 0)
                 .setStampAheadMillis(Stamps.millis(ref.stamp()) - tx.wallMillis())
                 .setOpen(OrderRow.Open.newBuilder().setKey(keyRow).setTraceparent(traceparent));
@@ -128,6 +129,11 @@ final class StoredOrder {
             next.clearOwedHoldExpiresAt();
         }
         OrderRow before = row;
+        if (Backlogs.isFinished(next)) {
+            next.clearIncarnation().clearUnverified();
+        } else if (Backlogs.isFinished(before)) {
+            next.setIncarnation(tx.incarnation());
+        }
         next.setVersion(next.getVersion() + 1);
         if (before.getFeedEvents() > 0) {
             for (FeedEvent.Builder event : Milestones.between(before, next)) {
@@ -151,7 +157,13 @@ final class StoredOrder {
     }
 
     void publish(Event.Builder event) {
-        new OrderWork(tx, ref, row.getReplays(), traceparent).publish(event);
+        work().publish(event);
+    }
+
+    OrderWork work() {
+        boolean reconcile =
+                row.getIncarnation() != tx.incarnation() || row.getOpen().getReconciled();
+        return new OrderWork(tx, ref, row.getReplays(), traceparent, reconcile && !isFinal());
     }
 
     void awaitChange() {
@@ -161,6 +173,7 @@ final class StoredOrder {
 
     /** The order as it must be shown now, which may first change it. */
     Order show() {
+        Reconciler.check(this);
         Overdue.note(this);
         return view(ref, row, Attempts.settled(tx, ref, row));
     }
@@ -186,6 +199,7 @@ final class StoredOrder {
                 .setTrackingNumber(row.getTrackingNumber());
         History.show(row, acceptedAt, view);
         Attempts.show(ref, settled, view);
+        Reconciler.show(row, view);
         return view.build();
     }
 

@@ -2,6 +2,7 @@ package larkspur.payment;
 
 import static larkspur.events.Events.NOTHING;
 import static larkspur.events.v1.Event.KindCase.HOLD_RELEASED;
+import static larkspur.events.v1.Event.KindCase.HOLD_RENEWED;
 import static larkspur.events.v1.Event.KindCase.ORDER_CONFIRMED;
 import static larkspur.events.v1.Event.KindCase.ORDER_PLACED;
 import static larkspur.events.v1.Event.KindCase.OUT_OF_STOCK;
@@ -16,8 +17,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import larkspur.events.Ledger.Effect;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
+import larkspur.events.v1.HoldRenewed;
 import larkspur.events.v1.OrderConfirmed;
 import larkspur.events.v1.OrderPlaced;
 import larkspur.events.v1.PaymentAuthorized;
@@ -30,7 +33,7 @@ import larkspur.step.StepRules;
 /** Puts a hold on the card, and captures it only once intake has confirmed the order. So a stuck order is never charged. */
 public final class Payment implements StepRules {
     private static final String CAPTURE = "capture";
-    private static final Operations OPERATIONS = new Operations("authorize", "void", List.of("void", CAPTURE));
+    private static final Operations OPERATIONS = new Operations(Effect.HOLD, List.of("void", CAPTURE));
 
     @Override
     public Step step() {
@@ -68,13 +71,9 @@ public final class Payment implements StepRules {
     }
 
     @Override
-    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict) {
+    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict, long now) {
         return switch (operation + ": " + verdict.getResult()) {
-            case "authorize: authorized" ->
-                new Succeeded(Event.newBuilder()
-                        .setPaymentAuthorized(PaymentAuthorized.newBuilder()
-                                .setBasket(request.getBasket())
-                                .setHoldExpiresAt(verdict.getExpiresAt())));
+            case "authorize: authorized" -> new Succeeded(authorized(request, verdict.getExpiresAt()));
             case "authorize: declined" -> new Rejected(Event.newBuilder().setPaymentDeclined(NOTHING));
             case "capture: captured" -> new Succeeded(Event.newBuilder().setPaymentCaptured(NOTHING));
             case "void: voided", "void: nothing" -> new Undone();
@@ -90,12 +89,12 @@ public final class Payment implements StepRules {
 
     @Override
     public Set<KindCase> publishes() {
-        return Set.of(PAYMENT_AUTHORIZED, PAYMENT_DECLINED, PAYMENT_CAPTURED, HOLD_RELEASED);
+        return Set.of(PAYMENT_AUTHORIZED, PAYMENT_DECLINED, PAYMENT_CAPTURED, HOLD_RELEASED, HOLD_RENEWED);
     }
 
-    /** A customer whose order is stuck should not be left with a hold that nobody is sure of. */
+    /** A customer whose order is stuck should not be left with a hold that nobody is sure of, and holds expire. */
     @Override
-    public boolean reversesWhenParked() {
+    public boolean isRepeatable() {
         return true;
     }
 
@@ -103,5 +102,14 @@ public final class Payment implements StepRules {
         errand.complete(
                 CAPTURE,
                 ProviderRequest.newBuilder().setAmount(confirmed.getTotal()).setCurrency(confirmed.getCurrency()));
+    }
+
+    private static Event.Builder authorized(ProviderRequest request, long expiresAt) {
+        return request.getRenews()
+                ? Event.newBuilder().setHoldRenewed(HoldRenewed.newBuilder().setHoldExpiresAt(expiresAt))
+                : Event.newBuilder()
+                        .setPaymentAuthorized(PaymentAuthorized.newBuilder()
+                                .setBasket(request.getBasket())
+                                .setHoldExpiresAt(expiresAt));
     }
 }

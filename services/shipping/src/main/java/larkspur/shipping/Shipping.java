@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import larkspur.events.Holds;
+import larkspur.events.Ledger.Effect;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.ProviderRequest;
@@ -27,7 +29,7 @@ import larkspur.step.StepRules;
  * are released only once no booking exists or can appear.
  */
 public final class Shipping implements StepRules {
-    private static final Operations OPERATIONS = new Operations("book", "unbook", List.of("unbook"));
+    private static final Operations OPERATIONS = new Operations(Effect.BOOKING, List.of("unbook"));
 
     @Override
     public Step step() {
@@ -48,6 +50,7 @@ public final class Shipping implements StepRules {
     public ProviderRequest request(Event start) {
         return ProviderRequest.newBuilder()
                 .setBasket(start.getStockReserved().getBasket())
+                .setHoldExpiresAt(start.getStockReserved().getHoldExpiresAt())
                 .build();
     }
 
@@ -59,11 +62,14 @@ public final class Shipping implements StepRules {
     }
 
     @Override
-    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict) {
+    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict, long now) {
         return switch (operation + ": " + verdict.getResult()) {
             case "book: booked" ->
-                new Succeeded(Event.newBuilder()
-                        .setShipmentBooked(ShipmentBooked.newBuilder().setTrackingNumber(verdict.getReceipt())));
+                Holds.hasExpired(request.getHoldExpiresAt(), now)
+                        ? new Unpaid()
+                        : new Succeeded(Event.newBuilder()
+                                .setShipmentBooked(
+                                        ShipmentBooked.newBuilder().setTrackingNumber(verdict.getReceipt())));
             case "book: undeliverable" -> new Rejected(Event.newBuilder().setUndeliverable(NOTHING));
             case "unbook: unbooked", "unbook: nothing" -> new Undone();
             default -> throw StepRules.unknown(operation);

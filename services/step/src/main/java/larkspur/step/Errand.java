@@ -1,11 +1,19 @@
 package larkspur.step;
 
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.Holds;
+import larkspur.events.Ledger;
 import larkspur.events.OrderWork;
+import larkspur.events.v1.CalledOff;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Parked;
 import larkspur.events.v1.ProviderRequest;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.Replayed;
 import larkspur.rules.Bytes;
+import larkspur.rules.CallKeys;
 import larkspur.rules.Table;
 import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Verdict;
@@ -22,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  *    replay │   ▼ budget spent     │ cancel
  *           PARKED ◀─ REVERSING ───┘
  * </pre>
+ *
+ * A replay may also renew a hold, which goes from DONE through REVERSING to CALLING.
+ *
+ * <p>A row from before a cold start may be behind the provider. Its calls and its events say so, until a look-up has shown that
+ * the forward call is yet to be made.
  */
 public final class Errand {
     private static final Table<StepRow> ROWS = new Table<>('s', StepRow.getDefaultInstance());
@@ -30,10 +43,21 @@ public final class Errand {
     private final OrderWork work;
     private @Nullable StepRow row;
 
+    /** The counts and the incarnation outlast the phases. */
+    private final int[] tries;
+
+    private boolean behind;
+
     Errand(StepRules rules, OrderWork work) {
         this.rules = rules;
         this.work = work;
         this.row = ROWS.get(work.tx(), work.order().key());
+        this.behind = work.reconcile()
+                || (row != null && row.getIncarnation() != work.tx().incarnation());
+        this.tries = new int[1 + rules.operations().followUps().size()];
+        for (int index = 0; row != null && index < row.getTriesCount(); index++) {
+            tries[index] = row.getTries(index);
+        }
     }
 
     /** The order stands, and this step has nothing more to do for it. */
@@ -55,7 +79,7 @@ public final class Errand {
     public void undo() {
         work.tx().takeParked(work.order().key());
         if (row == null) {
-            announceUndone();
+            undoUnmade();
             return;
         }
         switch (row.getPhase()) {
@@ -69,8 +93,7 @@ public final class Errand {
                     callUndo(parked.getKey());
                     save(phase(Phase.FOLLOWING_UP));
                 } else {
-                    delete();
-                    announceUndone();
+                    undoUnmade();
                 }
             }
             case REVERSING, REVERSING_TO_RESUME, FOLLOWING_UP -> {
@@ -81,6 +104,19 @@ public final class Errand {
         }
     }
 
+    /** This step knows of no call that may have taken effect. If it is behind, the undo is aimed once the order is looked up. */
+    private void undoUnmade() {
+        if (behind) {
+            callUndo(CallKeys.of(work.order().id(), rules.operations().forward(), tries[0] + 1));
+            save(phase(Phase.FOLLOWING_UP));
+            return;
+        }
+        if (row != null) {
+            delete();
+        }
+        announceUndone();
+    }
+
     void start(ProviderRequest request) {
         if (row == null) {
             call(rules.operations().forward(), request);
@@ -89,27 +125,85 @@ public final class Errand {
     }
 
     void decide(Call call, Verdict verdict) {
+        count(call);
         ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
-        switch (rules.outcome(call.getOperation(), request, verdict)) {
+        switch (rules.outcome(call.getOperation(), request, verdict, work.tx().wallMillis())) {
             case StepRules.Succeeded(Event.Builder event) -> {
                 if (existing().getPhase() == Phase.CALLING) {
-                    save(phase(Phase.DONE).setKey(call.getKey()));
+                    save(phase(Phase.DONE)
+                            .setKey(call.getKey())
+                            .setRequest(rules.isRepeatable() ? call.getRequest() : ByteString.EMPTY));
                 } else {
                     delete();
                 }
-                work.publish(event);
+                publish(event);
             }
+            case StepRules.Unpaid _ -> expire(call.toBuilder().setInDoubt(true).build());
             case StepRules.Rejected(Event.Builder event) -> {
                 delete();
-                work.publish(event);
+                publish(event);
             }
-            case StepRules.Undone _ -> undone();
-            case StepRules.Refused _ -> refuse(call, call.getOperation() + " was answered " + verdict.getResult());
+            case StepRules.Undone _ -> undone(true);
+            case StepRules.Refused _ ->
+                refuse(call, call.getOperation() + " was answered " + verdict.getResult(), false);
+        }
+    }
+
+    /** Returns the call if it is still to be made. */
+    Optional<Call> reconcile(Call call, Ledger ledger) {
+        count(call);
+        boolean forward = call.getOperation().equals(rules.operations().forward());
+        Reconciliation.Finding finding = new Reconciliation(
+                        rules.operations().effect(), ledger, work.tx().wallMillis())
+                .of(call, existing().getPhase() == Phase.FOLLOWING_UP);
+        // No key that the provider has seen may be used again. The forward count tells which of those this step knows,
+        // until then.
+        for (Verdict verdict : ledger.verdicts()) {
+            for (String operation : forward ? rules.operations().all() : List.of(call.getOperation())) {
+                count(operation, CallKeys.triesIn(verdict.getKey(), call.getReference(), operation));
+            }
+        }
+        behind = !(forward && finding instanceof Reconciliation.Due);
+        switch (finding) {
+            case Reconciliation.Due(ProviderRequest request) -> {
+                save(existing().toBuilder());
+                return Optional.of(asking(call.toBuilder(), request)
+                        .setTries(triesOf(call.getOperation()))
+                        .build());
+            }
+            case Reconciliation.Made(ProviderRequest request, Verdict verdict) ->
+                decide(
+                        asking(call.toBuilder(), request)
+                                .setKey(verdict.getKey())
+                                .build(),
+                        verdict);
+            case Reconciliation.Ended(boolean declined) -> {
+                save(phase(Phase.PARKED).setCall(call));
+                publish(Event.newBuilder()
+                        .setFoundCalledOff(CalledOff.newBuilder().setDeclined(declined)));
+            }
+            case Reconciliation.Overtaken _ -> undone(false);
+        }
+        return Optional.empty();
+    }
+
+    void expire(Call call) {
+        if (Bytes.decode(ProviderRequest.parser(), call.getRequest()).getHoldExpiresAt() == Holds.GONE) {
+            park(
+                    call,
+                    Reason.PROCESSING_ERROR,
+                    "the hold was voided after the copy that the nodes were restored from, perhaps by a cancellation; a replay authorizes again");
+        } else {
+            park(
+                    call,
+                    Reason.HOLD_EXPIRED,
+                    "the hold on the card has expired or is about to; a replay authorizes again");
         }
     }
 
     void park(Call call, Reason reason, String error) {
-        if (call.getInDoubt() && rules.reversesWhenParked()) {
+        count(call);
+        if (call.getInDoubt() && rules.isRepeatable()) {
             // From here on the old key is dead to us, whatever the provider made of it.
             callUndo(call.getKey());
             save(phase(Phase.REVERSING).setCall(call.toBuilder().clearKey().clearInDoubt()));
@@ -119,9 +213,11 @@ public final class Errand {
         announceParked(reason, error);
     }
 
-    void refuse(Call call, String error) {
+    /** @param inDoubt whether the follow-up may have executed all the same */
+    void refuse(Call call, String error, boolean inDoubt) {
+        count(call);
         StepRow current = existing();
-        StepRow.Builder refused = current.toBuilder().setRefused(call);
+        StepRow.Builder refused = current.toBuilder().setRefused(call).setRefusedInDoubt(inDoubt);
         if (current.getPhase() == Phase.REVERSING_TO_RESUME) {
             // The replay was waiting for this reversal, so the order is stuck again.
             save(refused.setPhase(Phase.REVERSING));
@@ -129,26 +225,55 @@ public final class Errand {
                     .announceParked(Reason.PROCESSING_ERROR, error);
         } else {
             save(refused);
-            announceFollowUpParked(Reason.PROVIDER_REFUSED, error);
+            announceFollowUpParked(inDoubt ? Reason.PROCESSING_ERROR : Reason.PROVIDER_REFUSED, error);
         }
     }
 
-    void replay(boolean resume) {
+    void replay(Replayed replay) {
         if (row == null) {
+            return;
+        }
+        if (isToRenew(replay)) {
+            renew(row);
             return;
         }
         retryRefused(row);
         StepRow.Builder next = row.toBuilder().clearRefused();
-        if (resume && isParked()) {
-            Call again = row.getCall().toBuilder().setReplay(work.replay()).build();
+        if (replay.getResume() && isParked()) {
+            ProviderRequest.Builder request =
+                    Bytes.decode(ProviderRequest.parser(), row.getCall().getRequest()).toBuilder();
+            if (replay.hasHoldExpiresAt()) {
+                request.setHoldExpiresAt(replay.getHoldExpiresAt());
+            }
+            Call again = asking(row.getCall().toBuilder(), request.build())
+                    .setReplay(work.replay())
+                    .build();
             if (row.getPhase() == Phase.PARKED) {
-                work.tx().call(again);
+                submit(again.toBuilder());
                 next = phase(Phase.CALLING);
             } else {
                 next.setPhase(Phase.REVERSING_TO_RESUME).setCall(again);
             }
         }
         save(next);
+    }
+
+    boolean isToRenew(Replayed replay) {
+        return replay.getRenewHold() && row != null && row.getPhase() == Phase.DONE;
+    }
+
+    private void renew(StepRow done) {
+        if (done.getRequest().isEmpty()) {
+            announceParked(
+                    Reason.HOLD_EXPIRED,
+                    "version 0.1.0 kept no payment token to authorize again with; cancel the order");
+            return;
+        }
+        ProviderRequest request = Bytes.decode(ProviderRequest.parser(), done.getRequest()).toBuilder()
+                .setRenews(true)
+                .build();
+        callUndo(done.getKey());
+        save(phase(Phase.REVERSING_TO_RESUME).setCall(newCall(rules.operations().forward(), request)));
     }
 
     void dismiss() {
@@ -166,19 +291,21 @@ public final class Errand {
     }
 
     void announceParked(Reason reason, String error) {
-        boolean clean =
-                row == null || (row.getPhase() == Phase.PARKED && !row.getCall().getInDoubt());
-        work.publish(Event.newBuilder().setStepParked(parked(reason, error).setClean(clean)));
+        boolean clean = !behind
+                && (row == null
+                        || (row.getPhase() == Phase.PARKED && !row.getCall().getInDoubt()));
+        publish(Event.newBuilder().setStepParked(parked(reason, error).setClean(clean)));
     }
 
     void announceFollowUpParked(Reason reason, String error) {
-        work.publish(Event.newBuilder().setFollowUpParked(parked(reason, error)));
+        publish(Event.newBuilder().setFollowUpParked(parked(reason, error)));
     }
 
-    private void undone() {
+    /** @param certain whether nothing of the step's work is left */
+    private void undone(boolean certain) {
         StepRow current = existing();
         if (current.getPhase() == Phase.REVERSING_TO_RESUME) {
-            work.tx().call(current.getCall());
+            submit(current.getCall().toBuilder());
             save(phase(Phase.CALLING));
             return;
         }
@@ -186,7 +313,9 @@ public final class Errand {
             save(current.toBuilder().setPhase(Phase.PARKED));
             // This is news of the call that was parked. The undo may belong to a later replay, whose own call is yet to
             // come.
-            inReplay(current.getCall().getReplay()).announceUndone();
+            if (certain) {
+                inReplay(current.getCall().getReplay()).announceUndone();
+            }
         } else {
             delete();
             inReplay(Math.max(work.replay(), current.getEndedInReplay())).announceUndone();
@@ -195,20 +324,17 @@ public final class Errand {
 
     /** This errand, speaking for a replay other than the one in which its call began. */
     private Errand inReplay(int replay) {
-        return new Errand(rules, new OrderWork(work.tx(), work.order(), replay, work.traceparent()));
+        return new Errand(rules, new OrderWork(work.tx(), work.order(), replay, work.traceparent(), behind));
     }
 
     private void announceUndone() {
-        rules.undone().ifPresent(work::publish);
+        rules.undone().ifPresent(this::publish);
     }
 
     private void retryRefused(StepRow current) {
         if (current.hasRefused()) {
-            work.tx()
-                    .call(current.getRefused().toBuilder()
-                            .clearKey()
-                            .setReplay(work.replay())
-                            .build());
+            Call.Builder again = current.getRefused().toBuilder().setReplay(work.replay());
+            submit(current.getRefusedInDoubt() ? again : again.clearKey());
         }
     }
 
@@ -217,15 +343,41 @@ public final class Errand {
     }
 
     private void call(String operation, ProviderRequest request) {
-        work.tx()
-                .call(Call.newBuilder()
-                        .setOperation(operation)
-                        .setSubject(work.order().key())
-                        .setReplay(work.replay())
-                        .setReference(work.order().id())
-                        .setTraceparent(work.traceparent())
-                        .setRequest(request.toByteString())
-                        .build());
+        submit(newCall(operation, request));
+    }
+
+    private Call.Builder newCall(String operation, ProviderRequest request) {
+        return asking(work.newCall().setOperation(operation), request).setTries(triesOf(operation));
+    }
+
+    private Call.Builder asking(Call.Builder call, ProviderRequest request) {
+        return call.setRequest(request.toByteString())
+                .setDeadline(
+                        Holds.deadline(request.getHoldExpiresAt(), work.tx().wallMillis()));
+    }
+
+    private void submit(Call.Builder call) {
+        work.tx().call(call.setIncarnation(incarnation()).build());
+    }
+
+    private void publish(Event.Builder event) {
+        new OrderWork(work.tx(), work.order(), work.replay(), work.traceparent(), behind).publish(event);
+    }
+
+    private int incarnation() {
+        return behind ? 0 : work.tx().incarnation();
+    }
+
+    private int triesOf(String operation) {
+        return tries[rules.operations().indexOf(operation)];
+    }
+
+    private void count(Call ended) {
+        count(ended.getOperation(), ended.getTries());
+    }
+
+    private void count(String operation, int used) {
+        tries[rules.operations().indexOf(operation)] = Math.max(triesOf(operation), used);
     }
 
     private Parked.Builder parked(Reason reason, String error) {
@@ -241,6 +393,10 @@ public final class Errand {
 
     private void save(StepRow.Builder next) {
         boolean absent = row == null;
+        next.setIncarnation(incarnation()).clearTries();
+        for (int count : tries) {
+            next.addTries(count);
+        }
         row = next.build();
         if (absent) {
             ROWS.insert(work.tx(), work.order().key(), row);

@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import static larkspur.events.v1.Event.KindCase.FOLLOW_UP_PARKED;
+import static larkspur.events.v1.Event.KindCase.FOUND_CALLED_OFF;
 import static larkspur.events.v1.Event.KindCase.OUTAGE_TICKED;
 import static larkspur.events.v1.Event.KindCase.STEP_DELAYED;
 import static larkspur.events.v1.Event.KindCase.STEP_PARKED;
@@ -9,8 +10,11 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import larkspur.events.Events;
+import larkspur.events.Holds;
+import larkspur.events.Ledger;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
@@ -57,7 +61,7 @@ public final class StepService implements Caller {
 
     @Override
     public Set<Integer> publishes() {
-        Set<KindCase> kinds = EnumSet.of(STEP_DELAYED, STEP_PARKED, FOLLOW_UP_PARKED, OUTAGE_TICKED);
+        Set<KindCase> kinds = EnumSet.of(STEP_DELAYED, STEP_PARKED, FOLLOW_UP_PARKED, FOUND_CALLED_OFF, OUTAGE_TICKED);
         kinds.addAll(rules.publishes());
         return Events.types(kinds);
     }
@@ -87,7 +91,10 @@ public final class StepService implements Caller {
         Errand errand = errand(OrderWork.on(tx, new Notice(event)));
         boolean holdsOrderUp = Events.is(event, rules.startsOn())
                 ? errand.isNew()
-                : mayResume(event) && (errand.isParked() || hasParkedStart(tx, event));
+                : replayIn(event)
+                        .filter(replay -> errand.isToRenew(replay)
+                                || (replay.getResume() && (errand.isParked() || hasParkedStart(tx, event))))
+                        .isPresent();
         if (holdsOrderUp) {
             errand.announceParked(Reason.PROCESSING_ERROR, error);
         } else {
@@ -102,11 +109,22 @@ public final class StepService implements Caller {
 
     @Override
     public void onInvalid(Transaction tx, Call call, String error) {
-        if (call.getOperation().equals(forwardOperation())) {
-            errand(tx, call).park(call, Reason.PROCESSING_ERROR, error);
-        } else {
-            errand(tx, call).refuse(call, error);
-        }
+        parkForOperator(tx, call, error, false);
+    }
+
+    @Override
+    public void onUnusable(Transaction tx, Call call, String error) {
+        parkForOperator(tx, call, error, true);
+    }
+
+    @Override
+    public void onExpired(Transaction tx, Call call) {
+        errand(tx, call).expire(call);
+    }
+
+    @Override
+    public Optional<Call> reconcile(Transaction tx, Call call, List<Verdict> verdicts) {
+        return errand(tx, call).reconcile(call, new Ledger(verdicts));
     }
 
     @Override
@@ -128,7 +146,15 @@ public final class StepService implements Caller {
     public void onOutage(Transaction tx, OutageClock clock) {
         OutageTicked.Builder tick =
                 OutageTicked.newBuilder().setStep(rules.step()).setClock(clock);
-        tx.publish(Events.notice(Event.newBuilder().setOutageTicked(tick), ByteString.EMPTY, 0, ""));
+        tx.publish(Events.notice(Event.newBuilder().setOutageTicked(tick), ByteString.EMPTY, 0, "", false));
+    }
+
+    private void parkForOperator(Transaction tx, Call call, String error, boolean inDoubt) {
+        if (call.getOperation().equals(forwardOperation())) {
+            errand(tx, call).park(call, Reason.PROCESSING_ERROR, error);
+        } else {
+            errand(tx, call).refuse(call, error, inDoubt);
+        }
     }
 
     private void replay(OrderWork work, Replayed replay) {
@@ -136,24 +162,27 @@ public final class StepService implements Caller {
             // This replay stands in for earlier ones, and an order that is not resuming has ended and must not start.
             boolean stale = Events.is(parked, replayed) || (Events.is(parked, rules.startsOn()) && !replay.getResume());
             if (!stale) {
-                work.tx().redeliver(parked.toBuilder().setReplay(work.replay()).build());
+                Envelope again =
+                        replay.hasHoldExpiresAt() ? Holds.withExpiry(parked, replay.getHoldExpiresAt()) : parked;
+                work.tx().redeliver(again.toBuilder().setReplay(work.replay()).build());
             }
         }
         if (replay.getDismiss()) {
             errand(work).dismiss();
         } else {
-            errand(work).replay(replay.getResume());
+            errand(work).replay(replay);
         }
     }
 
-    /** A replay of follow-ups alone holds nothing up: the one that resumes the order may still be on its way. */
-    private boolean mayResume(Envelope event) {
+    /** One that can't be read is taken to ask for everything. A replay of follow-ups alone holds nothing up. */
+    private Optional<Replayed> replayIn(Envelope event) {
         try {
             return Events.is(event, replayed)
-                    && Steps.replayedIn(rules.step(), Events.open(new Notice(event)))
-                            .getResume();
+                    ? Optional.of(Steps.replayedIn(rules.step(), Events.open(new Notice(event))))
+                    : Optional.empty();
         } catch (UnreadableException _) {
-            return true;
+            return Optional.of(
+                    Replayed.newBuilder().setResume(true).setRenewHold(true).build());
         }
     }
 
@@ -170,6 +199,6 @@ public final class StepService implements Caller {
     }
 
     private static OrderWork work(Transaction tx, Call call) {
-        return new OrderWork(tx, new OrderRef(call.getSubject()), call.getReplay(), call.getTraceparent());
+        return new OrderWork(tx, new OrderRef(call.getSubject()), call.getReplay(), call.getTraceparent(), false);
     }
 }

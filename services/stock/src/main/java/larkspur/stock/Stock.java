@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import larkspur.events.Ledger.Effect;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.ProviderRequest;
@@ -23,7 +24,7 @@ import larkspur.step.StepRules;
 
 /** Reserves an authorized order's goods, and gives them back if it won't be shipped. The warehouse owns the counts. */
 public final class Stock implements StepRules {
-    private static final Operations OPERATIONS = new Operations("reserve", "release", List.of("release"));
+    private static final Operations OPERATIONS = new Operations(Effect.RESERVATION, List.of("release"));
 
     @Override
     public Step step() {
@@ -44,6 +45,7 @@ public final class Stock implements StepRules {
     public ProviderRequest request(Event start) {
         return ProviderRequest.newBuilder()
                 .setBasket(start.getPaymentAuthorized().getBasket())
+                .setHoldExpiresAt(start.getPaymentAuthorized().getHoldExpiresAt())
                 .build();
     }
 
@@ -56,11 +58,13 @@ public final class Stock implements StepRules {
     }
 
     @Override
-    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict) {
+    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict, long now) {
         return switch (operation + ": " + verdict.getResult()) {
             case "reserve: reserved" ->
                 new Succeeded(Event.newBuilder()
-                        .setStockReserved(StockReserved.newBuilder().setBasket(request.getBasket())));
+                        .setStockReserved(StockReserved.newBuilder()
+                                .setBasket(request.getBasket())
+                                .setHoldExpiresAt(request.getHoldExpiresAt())));
             case "reserve: out_of_stock" -> new Rejected(Event.newBuilder().setOutOfStock(NOTHING));
             case "release: released", "release: nothing" -> new Undone();
             default -> throw StepRules.unknown(operation);

@@ -25,7 +25,7 @@ final class ApiRules {
     private static final Set<String> HOLDS = Set.of("none", "unknown", "held");
     private static final Set<String> CHARGES = Set.of("unknown", "uncharged", "charging", "charged", "failed");
     private static final Set<String> WAITS =
-            Set.of("", "payment_unavailable", "warehouse_unavailable", "processing_error");
+            Set.of("", "payment_unavailable", "warehouse_unavailable", "processing_error", "delayed");
     private static final Set<String> REJECTIONS = Set.of("payment_declined", "out_of_stock", "undeliverable");
 
     private ApiRules() {}

@@ -1,0 +1,52 @@
+package larkspur.events;
+
+import java.time.Duration;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.PaymentAuthorized;
+import larkspur.events.v1.StockReserved;
+import larkspur.rules.v1.Envelope;
+
+/** When a hold on a card may be relied on. Times are milliseconds since 1970, and an expiry of 0 means never. */
+public final class Holds {
+    /** The expiry of a hold that has been voided or was never made. */
+    public static final long GONE = 1;
+
+    /** A booking and a capture must fit into the margin. At a healthy provider's slowest they take half of this. */
+    private static final Duration LEAST_MARGIN = Duration.ofSeconds(3);
+
+    /** A capture has no budget, so this is how long payment may be down after a booking. Holds usually last a week. */
+    private static final Duration MOST_MARGIN = Duration.ofHours(1);
+
+    private Holds() {}
+
+    public static boolean hasExpired(long expiresAt, long now) {
+        return expiresAt != 0 && expiresAt <= now;
+    }
+
+    /** Whether a replay had better begin with a new hold. */
+    public static boolean needsRenewal(long expiresAt, long now) {
+        return hasExpired(expiresAt, now + MOST_MARGIN.toMillis());
+    }
+
+    /**
+     * The time from which a step that starts now must not call on this hold, or 0. A short hold keeps half of its life for the
+     * step, so that orders still confirm with a provider whose holds last only seconds.
+     */
+    public static long deadline(long expiresAt, long now) {
+        long margin = Math.clamp((expiresAt - now) / 2, LEAST_MARGIN.toMillis(), MOST_MARGIN.toMillis());
+        return expiresAt == 0 ? 0 : Math.max(GONE, expiresAt - margin);
+    }
+
+    /** Gives an event that starts a warehouse step another expiry. A field that is encoded again overrides the first. */
+    public static Envelope withExpiry(Envelope start, long expiresAt) {
+        Event.Builder patch = Event.newBuilder();
+        if (Events.is(start, Event.KindCase.PAYMENT_AUTHORIZED)) {
+            patch.setPaymentAuthorized(PaymentAuthorized.newBuilder().setHoldExpiresAt(expiresAt));
+        } else if (Events.is(start, Event.KindCase.STOCK_RESERVED)) {
+            patch.setStockReserved(StockReserved.newBuilder().setHoldExpiresAt(expiresAt));
+        }
+        return start.toBuilder()
+                .setPayload(start.getPayload().concat(patch.build().toByteString()))
+                .build();
+    }
+}

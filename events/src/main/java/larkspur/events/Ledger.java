@@ -1,0 +1,94 @@
+package larkspur.events;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import larkspur.rules.v1.Verdict;
+
+/**
+ * What the providers say they have done for one order. Each provider's verdicts are in the order of their execution.
+ *
+ * <p>A look-up doesn't say which call an undo was of. It need not: an order never has two holds, reservations or bookings at
+ * once, so an undo that found something undid the latest one before it.
+ */
+public record Ledger(List<Verdict> verdicts) {
+    /** What a step does to the world, in the providers' words. */
+    public enum Effect {
+        HOLD("authorize", "authorized", "void", "voided"),
+        RESERVATION("reserve", "reserved", "release", "released"),
+        BOOKING("book", "booked", "unbook", "unbooked");
+
+        public final String operation;
+        public final String undo;
+        private final String made;
+        private final String undone;
+
+        Effect(String operation, String made, String undo, String undone) {
+            this.operation = operation;
+            this.made = made;
+            this.undo = undo;
+            this.undone = undone;
+        }
+    }
+
+    /** Those that pass the test. */
+    public Ledger only(Predicate<Verdict> test) {
+        return new Ledger(verdicts.stream().filter(test).toList());
+    }
+
+    /** The latest call that made this effect, whatever has become of it. */
+    public Optional<Verdict> made(Effect effect) {
+        return latest(verdict -> verdict.getResult().equals(effect.made));
+    }
+
+    /** The latest call that made this effect, or else the latest that tried. */
+    public Optional<Verdict> outcome(Effect effect) {
+        return made(effect).or(() -> latestOf(effect.operation));
+    }
+
+    /** The undo of the latest call that made this effect. */
+    public Optional<Verdict> undone(Effect effect) {
+        return latest(verdict -> verdict.getResult().equals(effect.made)
+                        || verdict.getResult().equals(effect.undone))
+                .filter(verdict -> verdict.getResult().equals(effect.undone));
+    }
+
+    /** Whether the provider turned the effect down, and never made it. */
+    public boolean isRejected(Effect effect) {
+        return made(effect).isEmpty() && outcome(effect).isPresent();
+    }
+
+    public Optional<Verdict> capture() {
+        return latest(verdict -> verdict.getResult().equals("captured"));
+    }
+
+    /** As {@link Holds} counts it. A hold that has been captured never expires. */
+    public long holdExpiresAt() {
+        if (capture().isPresent()) {
+            return 0;
+        }
+        return undone(Effect.HOLD).isPresent()
+                ? Holds.GONE
+                : made(Effect.HOLD).map(Verdict::getExpiresAt).orElse(Holds.GONE);
+    }
+
+    /** Whether the order had a hold, and a later authorization was declined. */
+    public boolean isRenewalDeclined() {
+        return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestOf(Effect.HOLD.operation));
+    }
+
+    /** Only a cancellation unbooks, or releases the goods of an order that the warehouse has not turned down. */
+    public boolean isCalledOff() {
+        return isRenewalDeclined()
+                || latestOf(Effect.BOOKING.undo).isPresent()
+                || (latestOf(Effect.RESERVATION.undo).isPresent() && !isRejected(Effect.BOOKING));
+    }
+
+    private Optional<Verdict> latestOf(String operation) {
+        return latest(verdict -> verdict.getOperation().equals(operation));
+    }
+
+    private Optional<Verdict> latest(Predicate<Verdict> test) {
+        return verdicts.reversed().stream().filter(test).findFirst();
+    }
+}

@@ -1,0 +1,141 @@
+package larkspur.intake;
+
+import java.util.List;
+import larkspur.events.Holds;
+import larkspur.events.Ledger;
+import larkspur.events.Ledger.Effect;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.ReconcileSweep;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.Cell;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Call;
+
+/**
+ * Keeps an order from claiming more than intake knows after a cold start, when its row may be an old copy. Such an order reads
+ * as unknown, and takes no operator's command, until the providers have been asked about it.
+ *
+ * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
+ * somebody reads it. One that waits for an operator is looked up anyway, as it may have been replayed or cancelled since the copy.
+ */
+final class Reconciler {
+    private static final Cell<ReconcileSweep> SWEEP = new Cell<>('u', ReconcileSweep.getDefaultInstance());
+
+    /** With ten steps a second, a shard does about as many look-ups as it has calls in a sale. */
+    private static final int LETTERS_AT_A_TIME = 128;
+
+    private Reconciler() {}
+
+    /** Returns whether the order is behind, in which case it now says so and is being looked up. */
+    static boolean check(StoredOrder order) {
+        if (!isBehind(order)) {
+            return false;
+        }
+        if (!order.row().getUnverified()) {
+            order.change(row -> row.setUnverified(true));
+        }
+        // A final order that needs no operator waits only for its capture or void, whose answer settles all.
+        if (!order.isFinal() || order.row().getLettersCount() > 0) {
+            order.tx()
+                    .lookUp(order.work()
+                            .newCall()
+                            .setRequest(Bytes.of(order.row().getVersion()))
+                            .build());
+        }
+        return true;
+    }
+
+    static void show(OrderRow row, Order.Builder view) {
+        if (row.getUnverified()) {
+            boolean ended = StoredOrder.isFinal(row.getStatus());
+            view.setHold(ended && row.getHold() == Hold.NONE ? Hold.NONE : Hold.UNKNOWN);
+            view.setCharge(!ended || row.getCharge() == Charge.FAILED ? Charge.CHARGE_UNKNOWN : row.getCharge());
+        }
+    }
+
+    /** Takes the look-ups of orders with dead letters a little further. */
+    static void sweep(Transaction tx) {
+        ReconcileSweep sweep = SWEEP.get(tx);
+        if (sweep.getIncarnation() != tx.incarnation()) {
+            sweep = ReconcileSweep.newBuilder().setIncarnation(tx.incarnation()).build();
+        }
+        if (sweep.getDone()) {
+            return;
+        }
+        ReconcileSweep.Builder next = sweep.toBuilder();
+        List<DeadLetters.Filed> letters =
+                DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), sweep.getCursor(), LETTERS_AT_A_TIME);
+        // A look-up may be lost, so the cursor passes only orders that have had their answer.
+        boolean passing = true;
+        for (DeadLetters.Filed letter : letters) {
+            passing &= !check(StoredOrder.get(tx, letter.order()));
+            if (passing) {
+                next.setCursor(Bytes.next(letter.key()));
+            }
+        }
+        next.setDone(passing && letters.size() < LETTERS_AT_A_TIME);
+        if (!next.build().equals(SWEEP.get(tx))) {
+            SWEEP.set(tx, next.build());
+        }
+    }
+
+    static void lookedUp(StoredOrder order, Call call, Ledger ledger) {
+        // If the order has changed meanwhile, the verdicts may be older than its row.
+        if (!isBehind(order) || order.row().getVersion() != Bytes.longAt(call.getRequest(), 0)) {
+            check(order);
+            return;
+        }
+        boolean stuck = order.row().getStatus() == Status.STUCK;
+        boolean replayed = order.isFinal()
+                ? order.row().getCharge() != Charge.CHARGED && ledger.capture().isPresent()
+                : stuck && hasMovedOn(order, ledger);
+        order.change(row -> {
+            // Only a confirmed order may say that it is charged, and this one is not confirmed here yet.
+            row.setIncarnation(order.tx().incarnation())
+                    .setUnverified(row.hasOpen() && ledger.capture().isPresent());
+            if (row.hasOpen()) {
+                row.getOpenBuilder()
+                        .setReconciled(row.getOpen().getReconciled()
+                                || !ledger.verdicts().isEmpty());
+            }
+            if (row.hasOpen() && row.getStep() != Step.PAYMENT) {
+                row.getOpenBuilder().setHoldExpiresAt(ledger.holdExpiresAt());
+            } else if (!row.hasOpen() && ledger.undone(Effect.HOLD).isPresent()) {
+                row.setOwedHoldExpiresAt(Holds.GONE);
+            }
+        });
+        if (stuck && ledger.isCalledOff()) {
+            Progress.calledOff(order, ledger.isRenewalDeclined());
+        } else if (replayed) {
+            Replays.replay(order, false);
+        }
+    }
+
+    private static boolean isBehind(StoredOrder order) {
+        return order.row().getIncarnation() != order.tx().incarnation() && !Backlogs.isFinished(order.row());
+    }
+
+    /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
+    private static boolean hasMovedOn(StoredOrder order, Ledger ledger) {
+        if (ledger.capture().isPresent()) {
+            return true;
+        }
+        boolean voided = ledger.undone(Effect.HOLD).isPresent();
+        return switch (order.row().getStep()) {
+            case PAYMENT ->
+                ledger.outcome(Effect.RESERVATION).isPresent()
+                        || (order.row().getHold() == Hold.NONE
+                                && !Holds.hasExpired(
+                                        ledger.holdExpiresAt(), order.tx().wallMillis()));
+            case STOCK ->
+                ledger.outcome(Effect.BOOKING).isPresent() || (voided && ledger.isRejected(Effect.RESERVATION));
+            case SHIPPING, DONE, UNRECOGNIZED -> voided && ledger.isRejected(Effect.BOOKING);
+        };
+    }
+}
