@@ -29,11 +29,11 @@ public final class Holds {
     }
 
     /**
-     * The time from which a step that starts now must not call on this hold, or 0. A short hold keeps half of its life for the
-     * step, so that orders still confirm with a provider whose holds last only seconds.
+     * The time from which a step that starts now must not call on this hold, or 0. The margin is a tenth of the life
+     * that is left, so that orders still confirm with a provider whose holds last only seconds.
      */
     public static long deadline(long expiresAt, long now) {
-        long margin = Math.clamp((expiresAt - now) / 2, LEAST_MARGIN.toMillis(), MOST_MARGIN.toMillis());
+        long margin = Math.clamp((expiresAt - now) / 10, LEAST_MARGIN.toMillis(), MOST_MARGIN.toMillis());
         return expiresAt == 0 ? 0 : Math.max(GONE, expiresAt - margin);
     }
 

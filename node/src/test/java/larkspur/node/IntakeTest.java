@@ -483,8 +483,8 @@ class IntakeTest {
         assertThat(bench.payment.calls).map(Call::getOperation).containsExactly("authorize");
         assertThat(bench.stock.calls).isEmpty();
 
-        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 9 * hour));
-        assertThat(bench.stock.calls).map(Call::getDeadline).containsExactly(bench.wallMillis + 8 * hour);
+        bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 24 * hour));
+        assertThat(bench.stock.calls).map(Call::getDeadline).containsExactly(bench.wallMillis + 23 * hour);
         assertThat(bench.read(order))
                 .extracting(Order::getStatus, Order::getHold)
                 .containsExactly(Status.REPLAYING, Hold.HELD);

@@ -1,0 +1,56 @@
+# Reconciling after a cold start
+
+## The problem
+
+With payment refusing, 300 orders were placed and the stopped nodes' folders copied. The orders settled, the copies were put back, and 273 were
+captured twice and 269 booked twice. The outside check's `restore` scenario later made it 1,806 and 1,434. A task that is not in doubt is
+simply sent, and the provider, which has forgotten the key, runs it again. Nothing on a disk can show that it is old, so the only sign is that no
+replica has stayed up.
+
+## Knowing that nobody stayed up
+
+A process can vouch for its group if it caught up with a peer that could, or if it has applied a write of a leader elected since it started. A leader that
+can't vouch raises the store's incarnation in its first entry. The empty entry that begins a term and a change of members don't count as writes, since
+either can commit before the store's first entry does. Raising one number marks two million orders in one write, and every later leader sees it.
+
+## Who looks up: four designs, on paper
+
+| Design | Why not |
+|---|---|
+| Intake sweeps all unfinished orders and tells the steps | It has no index of them, so it would scan millions of finished ones first. With services apart, each step also needs a protocol to hold its calls until told |
+| Payment sweeps its rows, and the warehouse steps wait for its word | Three new events and a waiting phase in each step. A group that restarts alone needs a round number to tell a fresh word from a stale one |
+| One reconciler rewrites every step's row from the ledgers | It races with ordinary events that are still in an outbox, which could start a step a second time |
+| **Each call looks up before it is made, and adopts what it finds** | Chosen |
+
+The last one replays the lost time through the ordinary events, in their ordinary order, with look-ups in place of calls. It needs no sweep of tasks, and the
+gate paces it for nothing. Intake's own look-ups are not stored: the need for them follows from a row's incarnation, so a lost one is simply asked again.
+
+A payment call asks only payment. If that has no authorization, the warehouse can't have been called, and if it has one, the next step asks both. So the usual
+large case, a backlog behind payment, costs one look-up an order and doesn't depend on the warehouse being up.
+
+The look-up doesn't say which call an undo was of, and we did not add that to the providers' API. An order never has two holds at once, so `voided` undid the
+latest `authorized` before it. `nothing` must not be read that way, because a repeated void of an old key can follow a new hold.
+
+## What we got wrong
+
+- **Replaying a stuck order to let the steps find out that it had been cancelled.** The outside check caught 12 orders that were authorized again, and at least 8 charged:
+  payment goes first, and it doesn't ask the warehouse. Intake now cancels such an order itself.
+- **Calling a voided hold `hold_expired`.** It may have been a cancellation, and the reason invited a replay. It is now `processing_error`, with the cause in the dead letter.
+- **A margin of half the hold's life.** 3 of 1,500 seeds parked orders on a 90-minute hold, because a node's clock was an hour ahead. A tenth does as well for short
+  holds, where the floor of 3 s decides anyway.
+- **Watching a call from when it is sent,** to keep a node that has lost its peers from blaming the provider. It was right, but it moved every silence by a commit's time, and one
+  of the gate's model tests failed. Three changes to the probes' schedule each broke another limit (cost, flapping, a large fleet's overshoot). A call is now watched from its permit
+  as before, is not judged until it has been sent, and gets a new watch if its commit took longer than the gate's patience. The first version failed that test class on 7 of 24
+  seeds, so its limits are close to the gate's ordinary spread.
+
+## Renewing a hold
+
+Payment keeps its request until the capture, so that it can authorize again. Intake runs the renewal as the first half of a replay, and keeps the second half in the order's
+row. Having the parked step ask for the hold would have needed a waiting phase in two services, and would have missed a booking whose news is parked in intake.
+A booking that is heard of after the expiry is parked in doubt, so that the replay adopts it on the new hold.
+
+## The last try
+
+A retry that was due at the budget's end was parked by the sweep before it got its turn. Always giving it a turn does not work: with half of 1,000 orders a second failing, the
+retries' share is 100 a second and 500 a second arrive. So a task is parked untried only if a call that left after its budget ended has failed while the operation is down, or
+as the last of 16 failed retries in a row.
