@@ -19,3 +19,29 @@ whoever replaced it. These verdicts cover each change to an existing test or che
 | `PlannerTest`, `PlacingTest`, `TlsTest`, the simulation's layout and backlog checks | Accepted | They ask for more |
 
 The other edits follow a changed signature, and assert what they did.
+
+## From ec5ea85 to cf6f3d8
+
+This is a second, independent reading, by a model that wrote none of the changes. It read the diffs and ran only the outside judge's unit tests.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `LostDiskTest.answeredAndDied` waits for C's answer, where it waited 0.6 ms | Accepted | A wiped node now asks twice. The test still requires that B waits for A alone and that nothing is answered for 20 s, which fails if B got the entries or missed C's answer |
+| `IntakeTest`: a replay on an expiring hold renews it. `PlacingTest`: the refusal `HOLD_EXPIRED` is gone | Accepted | The refusal no longer exists. Both sides of the limit are still tested to the millisecond, and the order of void, authorization and reservation is new |
+| `IntakeTest`: a short hold expires after the booking, where it expired before | Accepted | The old test booked on an expired hold, which was the fault. A new test requires that such a booking confirms nothing. No assertion is left here that a *moving* order's expired hold reads `unknown` |
+| `IntakeTest`, `WaitingTest`: `delayed` in place of a provider's name | Accepted | No call has failed in either. `OutagesTest` and `OrdersIT` still require `payment_unavailable` when one has |
+| `IntakeTest`: an unusable verdict is told by its exception's type | Accepted | The message must no longer quote the provider. The type is what makes a dead letter |
+| Key expiry moved to `ClientKeysTest` | Accepted | The old test required the second order that was the fault. The new ones keep the wall clock's jump and the open order, and bound the window to the millisecond |
+| `StoredFormatsTest` | Accepted, with a caveat | The earlier release's rows and every ending are unchanged, and the calls differ only by look-ups. Table `f` is no longer in this release's sample, so the next release's fixture will lack it unless the sample archives an order |
+| `GrowthTest` | Accepted, with a caveat | Without an archive, keys now grow by design, and their count is exact. With one, the bound on expiring keys is checked after bursts of 2 s, so nothing shows any more that expiry keeps up with a steady sale |
+| Simulation: no more keys than orders, where no key of an open order could be left | **Weaker than it need be** | The old check is false now. The new one compares totals over all shards in one direction, so a key dropped early passes, and hides a leaked one. To be as strict, it should require for each shard that every row of `k` names a row of `o`, and that every order which was never archived has one |
+| `Shop.awaitRest`, `ClusterTest`, `LargeFleetTest` | Accepted | A partial backlog moved to `at_least` with the same numbers. `awaitRest` now also needs every shard's answer |
+| `HealthyProviderTest`, the gate's `Model` | Accepted | They follow new signatures. The model reports each call as sent at once, so its timing and limits are as before |
+| `ChoreographyTest`, `S3VaultTest` | Accepted | They ask for more. The old 20,000 interleavings are still played |
+| `verify`: list order trusts `accepted_at` only between the request and its first answer | Accepted, with a caveat | A node's clock may step, and order by request and answer is still judged. But an `accepted_at` that is plainly wrong now switches the comparison off silently. `verify` should count such orders in a note |
+| `verify`: `charge: unknown` | **Weaker than it need be** | It is accepted in any run and for any status, although only a cold start explains it. It can't follow `charged` or be the last word. `ApiRules.malformed` should refuse it for a rejected or cancelled order, and it should be a finding unless the run is declared to have restarted a whole shard |
+| `verify`: `hold_expired` | Accepted | It needs a stuck order past payment, and a hold in the ledger that was undone or has used a quarter of its life |
+| `verify`: `delayed` | **Weaker than it need be** | It satisfies P10 even while payment refuses the order's calls, and fits a stuck order. `Waiting.check` and `ApiRules.reasonFits` should refuse it for a stuck order, and the first also when `isBlockedOnPayment` holds in a run with no node fault |
+| Outside check: `charge: unknown` | **Tightened** | It needs a restart of all nodes after the order was sent, and the audit still needs a settled charge. It was also accepted for a rejected or cancelled order, which can't have been charged. That is a false claim again |
+| Outside check: a void that finds nothing ends an expired hold | Accepted | The void must name that hold and come after its expiry. Until then the hold counts as live |
+| Outside check: replays that a restore forgot | Accepted for the count of effects, **wider than it need be** for P6 | Only that order's own requests between copy and restore count. But they let it leave `stuck` with no rise in `replays` for the rest of the run. The pipeline counts a replay that it retraces, so only `stuck` to `rejected` needs the excuse. Narrowing `_may_follow` to that fails two stories in `test_restores.py`, which would have to count the replay too |

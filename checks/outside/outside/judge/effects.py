@@ -72,7 +72,7 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
         yield "tracking_number"
     if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
         yield "rejected"
-    if view.charge == "unknown":
+    if view.charge == "unknown" and view.status not in ("rejected", "cancelled"):
         if not any(f.restarts_all and f.start < seen.end and order.sent < f.end for f in evidence.node_faults):
             yield "charge unknown, with no restart of all nodes"
     elif view.charge != "uncharged" and not confirmed:
