@@ -45,3 +45,6 @@ This is a second, independent reading, by a model that wrote none of the changes
 | Outside check: `charge: unknown` | **Tightened** | It needs a restart of all nodes after the order was sent, and the audit still needs a settled charge. It was also accepted for a rejected or cancelled order, which can't have been charged. That is a false claim again |
 | Outside check: a void that finds nothing ends an expired hold | Accepted | The void must name that hold and come after its expiry. Until then the hold counts as live |
 | Outside check: replays that a restore forgot | Accepted for the count of effects, **wider than it need be** for P6 | Only that order's own requests between copy and restore count. But they let it leave `stuck` with no rise in `replays` for the rest of the run. The pipeline counts a replay that it retraces, so only `stuck` to `rejected` needs the excuse. Narrowing `_may_follow` to that fails two stories in `test_restores.py`, which would have to count the replay too |
+
+After that reading, the simulation came to match keys with orders one by one, and `verify` to refuse `unknown` on an order that was called off and `delayed` on a stuck one.
+`verify` still can't tell whether a run had a cold start or a node fault, so only the outside check ties those two words to their causes.

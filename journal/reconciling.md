@@ -36,6 +36,8 @@ latest `authorized` before it. `nothing` must not be read that way, because a re
 - **Replaying a stuck order to let the steps find out that it had been cancelled.** The outside check caught 12 orders that were authorized again, and at least 8 charged:
   payment goes first, and it doesn't ask the warehouse. Intake now cancels such an order itself.
 - **Calling a voided hold `hold_expired`.** It may have been a cancellation, and the reason invited a replay. It is now `processing_error`, with the cause in the dead letter.
+- **Trusting too much and too little.** A second reader found that a look-up without `operation` would have rejected every authorized order as declined, that an order cancelled at stock kept
+  its outage's dead letter and would have shipped with the next bulk replay, and that a booking since the copy went unnoticed until it was captured.
 - **A margin of half the hold's life.** 3 of 1,500 seeds parked orders on a 90-minute hold, because a node's clock was an hour ahead. A tenth does as well for short
   holds, where the floor of 3 s decides anyway.
 - **Watching a call from when it is sent,** to keep a node that has lost its peers from blaming the provider. It was right, but it moved every silence by a commit's time, and one

@@ -11,6 +11,10 @@ public final class Holds {
     /** The expiry of a hold that has been voided or was never made. */
     public static final long GONE = 1;
 
+    /** The error of a dead letter. */
+    public static final String FOUND_VOIDED =
+            "the hold was voided after the copy that the nodes were restored from, perhaps by a cancellation; a replay authorizes again";
+
     /** A booking and a capture must fit into the margin. At a healthy provider's slowest they take half of this. */
     private static final Duration LEAST_MARGIN = Duration.ofSeconds(3);
 

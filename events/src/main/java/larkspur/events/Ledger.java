@@ -3,6 +3,7 @@ package larkspur.events;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
 
 /**
@@ -28,6 +29,12 @@ public record Ledger(List<Verdict> verdicts) {
             this.made = made;
             this.undo = undo;
             this.undone = undone;
+        }
+    }
+
+    public Ledger {
+        if (verdicts.stream().anyMatch(verdict -> verdict.getOperation().isEmpty())) {
+            throw new UnreadableException("a look-up's verdict doesn't name its operation");
         }
     }
 

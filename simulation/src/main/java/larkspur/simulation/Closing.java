@@ -57,8 +57,8 @@ final class Closing {
             unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         }
         failures.addAll(unfinished);
-        if (world.fleet.leaders().hasKeysWithoutOrders()) {
-            failures.add("Some keys of archived orders will never expire");
+        if (!world.fleet.leaders().doKeysMatchOrders(world.vaults.isInUse())) {
+            failures.add("The keys that never expire are not those of the orders on the nodes");
         }
     }
 

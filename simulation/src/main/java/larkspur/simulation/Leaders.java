@@ -3,16 +3,21 @@ package larkspur.simulation;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import larkspur.directory.Directory;
+import larkspur.events.OrderRef;
+import larkspur.intake.v1.KeyRow;
 import larkspur.replication.Assignment;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
@@ -161,10 +166,20 @@ final class Leaders {
         return rows;
     }
 
-    /** Whether more keys are kept from expiring than there are orders on the nodes. */
-    boolean hasKeysWithoutOrders() {
-        SortedMap<Character, Integer> rows = rows();
-        return rows.getOrDefault('k', 0) > rows.getOrDefault('o', 0);
+    /** Whether each key that is kept from expiring names an order on the nodes. Without an archive, each order must have one too. */
+    boolean doKeysMatchOrders(boolean archiving) {
+        return IntStream.range(0, plan.shards()).allMatch(shard -> {
+            Term term = Objects.requireNonNull(newest.get(plan.groupOf("intake", shard)));
+            List<Long> keys = new ArrayList<>();
+            Set<Long> orders = new HashSet<>();
+            scan(
+                    term,
+                    "intake",
+                    'k',
+                    (_, row) -> keys.add(Bytes.decode(KeyRow.parser(), row).getStamp()));
+            scan(term, "intake", 'o', (key, _) -> orders.add(new OrderRef(key.substring(1)).stamp()));
+            return keys.stream().allMatch(orders::remove) && (archiving || orders.isEmpty());
+        });
     }
 
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */

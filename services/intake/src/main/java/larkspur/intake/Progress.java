@@ -258,6 +258,9 @@ final class Progress {
             DeadLetters.file(order, row, parked.getStep(), parked.getReason(), parked.getError(), true);
             reach(order, row, parked.getStep());
             stick(order, row, parked.getReason());
+            if (row.hasOpen()) {
+                row.getOpenBuilder().setParkedClean(parked.getClean());
+            }
             if (parked.getStep() == Step.PAYMENT && parked.getClean()) {
                 row.setHold(Hold.NONE);
             }
@@ -293,7 +296,7 @@ final class Progress {
             History.add(row, row.getStep(), Outcome.STUCK, order.age());
             row.setStatus(Status.STUCK)
                     .setReason(reason)
-                    .setOpen(row.getOpen().toBuilder().clearNextAttemptAt());
+                    .setOpen(row.getOpen().toBuilder().clearNextAttemptAt().clearParkedClean());
         }
     }
 }

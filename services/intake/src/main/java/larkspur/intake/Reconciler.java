@@ -4,6 +4,7 @@ import java.util.List;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
@@ -92,6 +93,10 @@ final class Reconciler {
             return;
         }
         boolean stuck = order.row().getStatus() == Status.STUCK;
+        boolean voidIsNews = order.row().getStep() != Step.PAYMENT
+                && !Replays.isRenewing(order.row())
+                && Overdue.holdExpiresAt(order.row()) != Holds.GONE
+                && ledger.undone(Effect.HOLD).isPresent();
         boolean replayed = order.isFinal()
                 ? order.row().getCharge() != Charge.CHARGED && ledger.capture().isPresent()
                 : stuck && hasMovedOn(order, ledger);
@@ -114,6 +119,8 @@ final class Reconciler {
             Progress.calledOff(order, ledger.isRenewalDeclined());
         } else if (replayed) {
             Replays.replay(order, false);
+        } else if (stuck && voidIsNews) {
+            warnOfVoid(order);
         }
     }
 
@@ -126,7 +133,7 @@ final class Reconciler {
         if (ledger.capture().isPresent()) {
             return true;
         }
-        boolean voided = ledger.undone(Effect.HOLD).isPresent();
+
         return switch (order.row().getStep()) {
             case PAYMENT ->
                 ledger.outcome(Effect.RESERVATION).isPresent()
@@ -134,8 +141,25 @@ final class Reconciler {
                                 && !Holds.hasExpired(
                                         ledger.holdExpiresAt(), order.tx().wallMillis()));
             case STOCK ->
-                ledger.outcome(Effect.BOOKING).isPresent() || (voided && ledger.isRejected(Effect.RESERVATION));
-            case SHIPPING, DONE, UNRECOGNIZED -> voided && ledger.isRejected(Effect.BOOKING);
+                ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(order, ledger, Effect.RESERVATION);
+            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(order, ledger, Effect.BOOKING);
         };
+    }
+
+    private static boolean wasCalledSince(StoredOrder order, Ledger ledger, Effect effect) {
+        return order.row().getOpen().getParkedClean()
+                ? ledger.outcome(effect).isPresent()
+                : ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect);
+    }
+
+    /** Its dead letter must not go on blaming an outage, which would have it replayed with all the others. */
+    private static void warnOfVoid(StoredOrder order) {
+        List<OrderRow.Letter> letters = order.row().getLettersList();
+        order.change(row -> {
+            DeadLetters.removeAll(order, row);
+            letters.forEach(letter -> DeadLetters.file(
+                    order, row, letter.getStep(), Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED, letter.getForward()));
+            row.setReason(Reason.PROCESSING_ERROR);
+        });
     }
 }

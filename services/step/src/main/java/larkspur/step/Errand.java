@@ -163,7 +163,10 @@ public final class Errand {
                 count(operation, CallKeys.triesIn(verdict.getKey(), call.getReference(), operation));
             }
         }
-        behind = !(forward && finding instanceof Reconciliation.Due);
+        // An earlier hold may have been used at the warehouse, so the steps that follow must look too.
+        behind = !(forward
+                && finding instanceof Reconciliation.Due
+                && ledger.made(rules.operations().effect()).isEmpty());
         switch (finding) {
             case Reconciliation.Due(ProviderRequest request) -> {
                 save(existing().toBuilder());
@@ -189,10 +192,7 @@ public final class Errand {
 
     void expire(Call call) {
         if (Bytes.decode(ProviderRequest.parser(), call.getRequest()).getHoldExpiresAt() == Holds.GONE) {
-            park(
-                    call,
-                    Reason.PROCESSING_ERROR,
-                    "the hold was voided after the copy that the nodes were restored from, perhaps by a cancellation; a replay authorizes again");
+            park(call, Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED);
         } else {
             park(
                     call,

@@ -95,6 +95,9 @@ final class ApiRules {
                 && sighting.is("confirmed") == seen.getCharge().equals("uncharged")) {
             return "an order must leave uncharged if it is confirmed, and only then";
         }
+        if (!sighting.knowsCharge() && sighting.isCalledOff()) {
+            return "an order that was called off is uncharged";
+        }
         if (sighting.is("confirmed") && seen.getTrackingNumber().isEmpty()) {
             return "it is confirmed without a tracking number";
         }
@@ -110,6 +113,9 @@ final class ApiRules {
     }
 
     private static boolean reasonFits(Sighting sighting) {
+        if (sighting.is("stuck") && sighting.order().getReason().equals("delayed")) {
+            return false;
+        }
         if (sighting.blamesExpiredHold()) {
             return sighting.is("stuck") && sighting.isPast(Step.PAYMENT);
         }
