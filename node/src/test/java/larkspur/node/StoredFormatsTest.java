@@ -76,7 +76,7 @@ class StoredFormatsTest {
             charged confirmed no_reason held charged 0/4 []
             declined rejected payment_declined none uncharged 0/1 []
             capture-refused confirmed no_reason held charged 0/6 [lookup, lookup, lookup, capture]
-            reversing confirmed no_reason held charged 1/7 [lookup, lookup, lookup, lookup, lookup, lookup, authorize, reserve, book, capture]
+            reversing confirmed no_reason held charged 1/7 [lookup, lookup, lookup, lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, lookup, capture]
             stuck-at-stock confirmed no_reason held charged 1/6 [lookup, lookup, lookup, lookup, reserve, book, lookup, capture]
             poisoned-parked confirmed no_reason held charged 1/6 [lookup, lookup, lookup, authorize, reserve, book, capture]
             releasing rejected undeliverable none uncharged 0/4 [lookup, lookup]
