@@ -79,11 +79,16 @@ final class Clients {
 
     /** Replays or cancels an order. The answer shows it, and so counts as a read. */
     void intervene(String verb, SeenOrder order) {
+        intervene(verb, order, _ -> {});
+    }
+
+    void intervene(String verb, SeenOrder order, Consumer<Exchange> then) {
         story.tell(story.micros(), () -> "an operator asks to " + verb + " " + order.getId());
         record(reading(order), HttpRequest.post(pathOf(order) + "/" + verb, OPERATOR, new byte[0]), answered -> {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
             }
+            then.accept(answered);
         });
     }
 

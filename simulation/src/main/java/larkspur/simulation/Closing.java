@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
+import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Terms;
 import tools.jackson.databind.JsonNode;
 
@@ -47,13 +48,14 @@ final class Closing {
         comeToRest();
         List<String> unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
-        letters.forEach(Operators::requireExplained);
+        letters.forEach(letter -> Operators.requireExplained(letter, world.backups));
         if (!letters.isEmpty()) {
             world.story.tell("everything that is parked is replayed");
             world.story.count("runs that ended with a replay", 1);
             replaysOfEverything.add(world.story.micros());
-            awaitJob(operate("POST", "/v1/replays", "{}").get("id").asString());
+            runJob("/v1/replays");
             comeToRest();
+            dismissExpiredCaptures();
             unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         }
         failures.addAll(unfinished);
@@ -62,17 +64,30 @@ final class Closing {
         }
     }
 
+    /** No replay can capture a hold that has expired. The judge decides whether the cluster is to blame for it. */
+    private void dismissExpiredCaptures() {
+        JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
+        if (!letters.isEmpty()
+                && letters.valueStream()
+                        .allMatch(letter -> letter.get("error").asString().endsWith("no_hold"))) {
+            world.story.count("runs that ended with a dismissal", 1);
+            runJob("/v1/dismissals");
+            comeToRest();
+        }
+    }
+
     /** A job leaves no trace between its steps, so only its own word tells that it is over. */
-    private void awaitJob(String id) {
+    private void runJob(String jobs) {
+        String id = operate("POST", jobs, "{}").get("id").asString();
         for (long polls = SETTLING_TIME.dividedBy(POLL); polls > 0; polls--) {
             world.simulation.runFor(POLL);
-            JsonNode job = operate("GET", "/v1/replays/" + id, "");
+            JsonNode job = operate("GET", jobs + "/" + id, "");
             if (job.get("state").asString().equals("finished")) {
-                world.story.tell("the replay ends as " + job);
+                world.story.tell("the job ends as " + job);
                 return;
             }
         }
-        failures.add("The replay of everything never finished");
+        failures.add("The job in " + jobs + " never finished");
     }
 
     /** Twice in a row, since a forwarded request or a gate's verdict may be about to leave its first trace. */
@@ -106,7 +121,7 @@ final class Closing {
             world.simulation.runFor(ARCHIVING);
         }
 
-        List<Exchange> history = List.copyOf(world.clients.history());
+        List<Exchange> history = world.backups.remembered(world.clients.history());
         List<Exchange> audit = new ArrayList<>();
         for (String customer : world.shoppers.customers()) {
             audit.addAll(world.<List<Exchange>>insist(
@@ -121,14 +136,18 @@ final class Closing {
         if (pending > world.plan.backlogLimit()) {
             failures.add("P9: " + pending + " orders were pending at once, past the backlog limit");
         }
-        Evidence evidence = new Evidence(history, audit, world.providers.calls());
+        List<Call> calls = world.backups.ofRememberedOrders(
+                world.providers.calls(),
+                Stream.concat(history.stream(), audit.stream()).toList());
+        Evidence evidence = new Evidence(history, audit, calls);
+        Excuses excuses = new Excuses(world.plan, world.backups);
         long share = world.plan.backlogLimit() / world.plan.shards();
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();
         if (withinReach.size() == history.size()) {
-            failures.addAll(evidence.judge(terms(share), world.story));
+            failures.addAll(evidence.judge(terms(share), excuses, world.story));
         } else {
-            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), world.story));
+            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), excuses, world.story));
             failures.addAll(new Evidence(withinReach, audit, evidence.calls()).earlyRefusals(terms(share)));
         }
     }

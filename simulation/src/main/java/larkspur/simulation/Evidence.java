@@ -17,14 +17,16 @@ import larkspur.verify.evidence.CustomerEvidence;
 /** What the clients were told and what the providers did, for the checks of {@code verify}. */
 record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) {
     /** Returns the broken promises. The life of the first order that one names is added to the story. */
-    List<String> judge(Terms terms, Story story) {
+    List<String> judge(Terms terms, Excuses excuses, Story story) {
         Map<String, String> owners = owners();
         Judge judge = examine(terms, owners);
         Findings findings = judge.conclude();
         List<String> broken = new ArrayList<>();
         for (Promise promise : findings.broken()) {
-            broken.add(promise + " (" + promise.title + "): "
-                    + findings.examples(promise).getFirst());
+            findings.examples(promise).stream()
+                    .filter(finding -> !isExcused(finding, excuses, owners))
+                    .findFirst()
+                    .ifPresent(finding -> broken.add(promise + " (" + promise.title + "): " + finding));
         }
         if (!judge.census().byHand().isEmpty()) {
             broken.add("Orders that nobody placed: " + judge.census().byHand());
@@ -43,6 +45,21 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
                 .limit(1)
                 .map(example -> "P8, while every shard had a leader: " + example)
                 .toList();
+    }
+
+    private boolean isExcused(String finding, Excuses excuses, Map<String, String> owners) {
+        return owners.keySet().stream()
+                .filter(finding::contains)
+                .flatMap(id -> CustomerEvidence.of(
+                        owners.getOrDefault(id, ""),
+                        List.of(),
+                        List.of(),
+                        calls.stream()
+                                .filter(call -> call.getOrder().equals(id))
+                                .toList())
+                        .orders()
+                        .stream())
+                .anyMatch(order -> excuses.covers(order, finding));
     }
 
     private Map<String, String> owners() {

@@ -128,6 +128,11 @@ final class Leaders {
         assignments.putIfAbsent(group, now);
     }
 
+    /** Terms go back when all nodes are restored from a copy. */
+    void forgetTerms() {
+        newest.clear();
+    }
+
     boolean leads(int node, StoreId group) {
         Term term = newest.get(group);
         return term != null && term.process.node() == node;

@@ -20,10 +20,18 @@ final class LostDisks {
     private final Fleet fleet;
     private int last = NOBODY;
     private long mapVersionThen;
+    private boolean forbidden;
     private @Nullable SimulatedProcess displaced;
 
     LostDisks(Fleet fleet) {
         this.fleet = fleet;
+    }
+
+    /** For a storm in which every disk must be kept. */
+    static LostDisks none(Fleet fleet) {
+        LostDisks none = new LostDisks(fleet);
+        none.forbidden = true;
+        return none;
     }
 
     /** Kills the node so that its disk can be lost, or returns false while the last loss has not been made good. */
@@ -49,7 +57,7 @@ final class LostDisks {
     }
 
     private boolean reserve(int node) {
-        if (last != NOBODY && last != node && (isDisplacedAlive() || !isMadeGood())) {
+        if (forbidden || (last != NOBODY && last != node && (isDisplacedAlive() || !isMadeGood()))) {
             return false;
         }
         last = node;

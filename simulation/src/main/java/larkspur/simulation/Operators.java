@@ -15,15 +15,17 @@ final class Operators {
     private final Dice dice;
     private final Story story;
     private final Clients clients;
+    private final Backups backups;
     private final double cancelShare;
     private final Duration longestRest;
     private boolean working = true;
 
-    Operators(Loop loop, Dice dice, Story story, Clients clients) {
-        this.loop = loop;
-        this.dice = dice;
-        this.story = story;
-        this.clients = clients;
+    Operators(World world) {
+        this.loop = world.simulation.loop();
+        this.dice = world.dice();
+        this.story = world.story;
+        this.clients = world.clients;
+        this.backups = world.backups;
         this.cancelShare = dice.oneOf(0.0, 0.15, 0.5);
         this.longestRest = Duration.ofMillis(dice.oneOf(200, 1000, 5000));
     }
@@ -42,11 +44,14 @@ final class Operators {
     }
 
     /** A rule that throws only parks its event, and a replay may then hide the bug. So each letter must have a cause. */
-    static void requireExplained(JsonNode letter) {
+    static void requireExplained(JsonNode letter, Backups backups) {
         String error = letter.get("error").asString();
         boolean blamesTheRules =
                 letter.get("reason").asString().equals("processing_error") || error.contains("Exception");
-        if (blamesTheRules && !error.contains("a drill") && !error.endsWith("was answered 400")) {
+        boolean explained = error.contains("a drill")
+                || error.endsWith("was answered 400")
+                || (backups.hasRestored() && error.startsWith("the hold was voided after the copy"));
+        if (blamesTheRules && !explained) {
             throw new AssertionError("No fault explains the dead letter " + letter);
         }
     }
@@ -69,7 +74,7 @@ final class Operators {
             return;
         }
         for (JsonNode letter : page.get("dead_letters")) {
-            requireExplained(letter);
+            requireExplained(letter, backups);
             story.count(
                     "dead letters seen: " + letter.get("service").asString() + " "
                             + letter.get("reason").asString()

@@ -29,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class Providers {
     static final String SCARCE_SKU = "SCARCE";
 
+    private static final String DECLINED = "tok_decline_by_proxy_";
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final Simulation simulation;
@@ -41,6 +42,7 @@ final class Providers {
 
     private final Map<Provider, Long> sent = new EnumMap<>(Provider.class);
     private final Set<Provider> losingKeys = EnumSet.noneOf(Provider.class);
+    private boolean decliningEveryCard;
 
     Providers(Simulation simulation, Story story) {
         this.simulation = simulation;
@@ -109,6 +111,11 @@ final class Providers {
         }
     }
 
+    /** From now on every card is declined, whatever its token. The proxy changes the token, and the ledger is read without that. */
+    void declineEveryCard() {
+        decliningEveryCard = true;
+    }
+
     /** How many the nodes have sent. */
     long callsTo(Provider provider) {
         return sent.getOrDefault(provider, 0L);
@@ -116,6 +123,11 @@ final class Providers {
 
     HttpRequest throughProxy(Provider provider, HttpRequest request) {
         sent.merge(provider, 1L, Long::sum);
+        if (decliningEveryCard && request.path().equals("/v1/authorize")) {
+            String body = new String(request.body(), StandardCharsets.UTF_8).replace("\"tok_", '"' + DECLINED + "tok_");
+            return HttpRequest.of(
+                    request.method(), request.target(), request.headers(), body.getBytes(StandardCharsets.UTF_8));
+        }
         return losingKeys.contains(provider) && dice.chance(0.5)
                 ? HttpRequest.of(request.method(), request.target(), Headers.NONE, request.body())
                 : request;
@@ -131,6 +143,11 @@ final class Providers {
                 throw new UncheckedIOException(e);
             }
         }
+        calls.replaceAll(call -> call.getPaymentToken().startsWith(DECLINED)
+                ? call.toBuilder()
+                        .setPaymentToken(call.getPaymentToken().substring(DECLINED.length()))
+                        .build()
+                : call);
         return calls;
     }
 

@@ -19,7 +19,7 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
     private static final int MOST_PACKETS_A_SECOND = 100_000;
 
     static Run of(long seed) {
-        return of(seed, Plan.of(seed), Plant.NONE);
+        return of(seed, Plan.of(seed), Plant.NONE, world -> Twists.weather(seed, world));
     }
 
     static Run of(long seed, Plan plan, Plant plant) {
@@ -49,7 +49,7 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
     }
 
     static void weather(World world) {
-        Operators operators = new Operators(world.simulation.loop(), world.dice(), world.story, world.clients);
+        Operators operators = new Operators(world);
         Storm storm = new Storm(world);
         world.providers.drawSettings(world.plan.retryBudget());
         Duration tickPeriod = Duration.ofMillis(world.dice().oneOf(0, 1, 4, 12));
@@ -60,6 +60,16 @@ record Run(long seed, Plan plan, Story story, List<String> failures, long finger
         storm.start();
         watch(world, 0);
         world.simulation.runFor(world.plan.storm());
+        storm.end();
+        operators.stop();
+    }
+
+    /** A further storm, with operators at work but no new shoppers. */
+    static void storm(World world, Storm storm, Duration length) {
+        Operators operators = new Operators(world);
+        operators.start();
+        storm.start();
+        world.simulation.runFor(length);
         storm.end();
         operators.stop();
     }

@@ -50,6 +50,10 @@ final class Storm {
     private boolean raging = true;
 
     Storm(World world) {
+        this(world, new LostDisks(world.fleet));
+    }
+
+    Storm(World world, LostDisks lostDisks) {
         this.plan = world.plan;
         this.loop = world.simulation.loop();
         this.dice = new Dice(world.simulation.newRandom());
@@ -62,7 +66,7 @@ final class Storm {
         this.providers = world.providers;
         this.vaults = world.vaults;
         this.caretaker = world.caretaker;
-        this.lostDisks = new LostDisks(fleet);
+        this.lostDisks = lostDisks;
     }
 
     void start() {

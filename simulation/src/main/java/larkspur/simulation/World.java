@@ -17,6 +17,7 @@ final class World {
     final Providers providers;
     final Vaults vaults;
     final Fleet fleet;
+    final Backups backups;
     final Caretaker caretaker;
     final Clients clients;
     final Shoppers shoppers;
@@ -30,6 +31,7 @@ final class World {
         providers = new Providers(simulation, story);
         vaults = new Vaults(plan, plant, story, dice());
         fleet = new Fleet(plan, plant, simulation, story, wire, cues, providers, vaults);
+        backups = new Backups(simulation, story, fleet);
         caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);
         clients = new Clients(simulation, story, wire, cues, fleet);
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);

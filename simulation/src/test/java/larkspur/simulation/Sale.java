@@ -33,7 +33,7 @@ final class Sale {
     /** @param overhead from accepted to final, less the time that providers held its forward calls */
     record Order(String token, double acceptedAt, double finalAt, double overhead) {}
 
-    private final World world;
+    final World world;
     private final Dice dice;
     private final int rate;
     private final long startMicros;
@@ -64,12 +64,16 @@ final class Sale {
         }));
     }
 
-    /** Plays the timeline as for a run of this length. A capacity is scaled with the rate. */
-    void follow(String name, int seconds) {
+    void useUsualLatencies() {
         for (Provider provider : Provider.values()) {
             world.providers.put(
                     provider, "settings", "{'latency_ms':" + workload("flash").get("latency_ms") + "}");
         }
+    }
+
+    /** Plays the timeline as for a run of this length. A capacity is scaled with the rate. */
+    void follow(String name, int seconds) {
+        useUsualLatencies();
         JsonNode workload = workload(name);
         for (JsonNode step : workload.get("timeline")) {
             if (step.get("settings") instanceof ObjectNode settings) {

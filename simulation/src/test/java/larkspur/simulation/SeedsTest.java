@@ -43,6 +43,8 @@ class SeedsTest {
                         "calls looked_up",
                         "calls throttled",
                         "placing answered 503 backlog_full",
+                        "restores of all nodes",
+                        "runs with short holds",
                         "runs that ended with a replay");
     }
 

@@ -2,12 +2,17 @@ package larkspur.simulation;
 
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import larkspur.simulators.v1.Call;
 import larkspur.testkit.SimulatedCluster;
 import tools.jackson.databind.JsonNode;
 
@@ -49,11 +54,21 @@ final class Shop {
                         SimulatedCluster.SMALL,
                         CUSTOMERS)
                 .with(serviceNodes, List.of());
+        run(plan, plant, script);
+    }
+
+    static void run(Plan plan, Plant plant, Consumer<Shop> script) {
         SeedsTest.assertPassed(Run.of(1, plan, plant, world -> {
             Shop shop = new Shop(world);
             shop.awaitNodes();
             script.accept(shop);
         }));
+    }
+
+    /** Three nodes and one shard, for a script with few orders. The closing audit lists each of the customers. */
+    static Plan small(Duration retryBudget, Duration callTimeout, int customers) {
+        return Plan.scripted(
+                List.of("", "", ""), 1, 1_000_000, retryBudget, callTimeout, SimulatedCluster.SMALL, customers);
     }
 
     /** Long enough for each shard to go back to its first node, too. */
@@ -102,6 +117,52 @@ final class Shop {
         return placings.stream()
                 .flatMap(placing -> placing.getOrdersList().stream())
                 .map(order -> ask(Clients.reading(order)).getOrders(0))
+                .toList();
+    }
+
+    SeenOrder read(SeenOrder order) {
+        return ask(Clients.reading(order)).getOrders(0);
+    }
+
+    /** Places these many orders, one after another. */
+    List<Exchange> place(int orders) {
+        return Stream.generate(() -> ask(world.shoppers.newOrder(customers.get(++lastCustomer))))
+                .limit(orders)
+                .toList();
+    }
+
+    /** Replays or cancels an order, and returns the first answer. */
+    Exchange intervene(String verb, SeenOrder order) {
+        return world.insist(
+                verb,
+                then -> world.clients.intervene(
+                        verb, order, answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
+    }
+
+    /** Replaces both providers' faults. A rule is a fault and an operation, as in "refuse book". */
+    void fail(String... rules) {
+        for (Provider provider : Provider.values()) {
+            world.providers.put(
+                    provider,
+                    "faults",
+                    Stream.of(rules)
+                            .map(rule -> rule.split(" ", -1))
+                            .filter(words -> Providers.operationsOf(provider).contains(words[1]))
+                            .map(words -> "{'fault':'%s','operation':'%s'}".formatted(words[0], words[1]))
+                            .collect(Collectors.joining(",", "[", "]")));
+        }
+    }
+
+    void heal() {
+        fail();
+    }
+
+    /** The operations that moved money or goods, for all orders, in the order of execution. */
+    List<String> executed() {
+        return world.providers.calls().stream()
+                .filter(Call::getExecuted)
+                .sorted(Comparator.comparingLong(Call::getExecutedMicros))
+                .map(Call::getOperation)
                 .toList();
     }
 

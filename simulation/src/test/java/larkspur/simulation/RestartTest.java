@@ -1,0 +1,76 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import larkspur.simulators.v1.Call;
+import larkspur.testkit.SimulatedCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes start at once with a backlog, every order of which has to be looked up at providers that have little room. */
+class RestartTest {
+    private static final int SELLING_SECONDS = 15;
+    private static final int CAPACITY = 200;
+
+    /** With the short budget the backlog is stuck, and with the long one it waits. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 900})
+    void aBacklogIsReconciledAtAPaceThatTheProvidersCanStand(int budgetSeconds) {
+        Plan plan = Plan.scripted(
+                List.of("", "", ""),
+                3,
+                1_000_000,
+                Duration.ofSeconds(budgetSeconds),
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                SELLING_SECONDS * Shop.ORDERS_A_SECOND + 1);
+        Shop.run(plan, Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            List<Exchange> backlog = shop.sell(SELLING_SECONDS);
+            shop.idle(10);
+            shop.world.backups.restore(shop.world.backups.take(), () -> {
+                shop.heal();
+                for (Provider provider : Provider.values()) {
+                    shop.world.providers.put(
+                            provider,
+                            "settings",
+                            "{'capacity':" + CAPACITY + ",'collapse':{'over_ratio':1.5,'for_s':3,'down_s':20}}");
+                }
+            });
+            shop.awaitNodes();
+            shop.idle(120);
+
+            List<Call> calls = shop.world.providers.calls();
+            Set<String> lookedUp = calls.stream()
+                    .filter(call -> call.getResult().equals("looked_up"))
+                    .map(Call::getOrder)
+                    .collect(Collectors.toSet());
+            List<SeenOrder> orders = shop.read(backlog);
+            assertThat(orders)
+                    .as("orders that were not looked up")
+                    .filteredOn(order -> !lookedUp.contains(order.getId()))
+                    .size()
+                    .isZero();
+            assertThat(orders)
+                    .extracting(SeenOrder::getCharge)
+                    .containsOnly(budgetSeconds < SELLING_SECONDS ? "uncharged" : "charged");
+            assertThat(calls.stream()
+                            .filter(call -> call.getResult().equals("throttled"))
+                            .count())
+                    .as("calls that found no room")
+                    .isLessThan(calls.size() / 5);
+            for (Provider provider : Provider.values()) {
+                assertThat(shop.world.providers.get(provider, "stats").getFirst())
+                        .contains("\"collapses\":0");
+                shop.world.providers.put(provider, "settings", "{'capacity':null,'collapse':null}");
+            }
+        });
+    }
+}

@@ -1,0 +1,419 @@
+package larkspur.simulation;
+
+import static larkspur.simulators.Provider.WAREHOUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All nodes are restored from a copy that is older than what the providers have done, and they have forgotten its keys. */
+class RestoreTest {
+    private static final Duration RETRY_BUDGET = Duration.ofSeconds(5);
+    private static final List<String> FORWARD = List.of("authorize", "reserve", "book", "capture");
+
+    /** Long enough for an order that keeps failing to be parked, after a last try. */
+    private static final int PARKING_SECONDS = 20;
+
+    enum Layout {
+        TOGETHER,
+        APART
+    }
+
+    /** Where the order is in the copy. */
+    enum State {
+        WAITING_AT_PAYMENT("authorize"),
+        WAITING_AT_STOCK("reserve"),
+        WAITING_AT_SHIPPING("book"),
+        CAPTURING("capture"),
+        WAITING_AT_PAYMENT_IN_DOUBT("authorize"),
+        WAITING_AT_STOCK_IN_DOUBT("reserve"),
+        WAITING_AT_SHIPPING_IN_DOUBT("book"),
+        CAPTURING_IN_DOUBT("capture"),
+        STUCK_AT_PAYMENT("authorize"),
+        STUCK_AT_STOCK("reserve"),
+        STUCK_AT_SHIPPING("book"),
+        STUCK_AT_PAYMENT_IN_DOUBT("authorize"),
+        STUCK_AT_STOCK_IN_DOUBT("reserve"),
+        STUCK_AT_SHIPPING_IN_DOUBT("book"),
+        STUCK_ON_POISON("authorize"),
+        REPLAYING_AT_PAYMENT("authorize"),
+        REPLAYING_AT_STOCK("reserve"),
+        REPLAYING_AT_SHIPPING("book");
+
+        final String operation;
+
+        State(String operation) {
+            this.operation = operation;
+        }
+
+        boolean isAtOrBefore(String other) {
+            return FORWARD.indexOf(operation) <= FORWARD.indexOf(other);
+        }
+
+        boolean is(String word) {
+            return name().contains(word);
+        }
+    }
+
+    /** What happens to the order between the copy and the restore. */
+    enum Ending {
+        NOTHING("capture"),
+        /** It is replayed if it is stuck, and is then held up at the next call. */
+        ONE_MORE_STEP("book"),
+        CAPTURED("capture"),
+        DECLINED("authorize"),
+        OUT_OF_STOCK("reserve"),
+        OUT_OF_STOCK_BUT_NOT_VOIDED("reserve"),
+        UNDELIVERABLE("book"),
+        UNDELIVERABLE_BUT_NOT_VOIDED("book"),
+        UNDELIVERABLE_BUT_NOT_RELEASED("book"),
+        CANCELLED("book"),
+        CANCELLED_BUT_NOT_VOIDED("book"),
+        CANCELLED_BUT_NOT_RELEASED("book"),
+        /** It is replayed if it is stuck, gets stuck at shipping, and is cancelled there. */
+        CANCELLED_AT_SHIPPING("reserve");
+
+        /** An order that is past this call can't end so. */
+        final String latest;
+
+        Ending(String latest) {
+            this.latest = latest;
+        }
+
+        /** What keeps an undo from being made. */
+        String[] faults() {
+            return Stream.of("void", "release")
+                    .filter(undo -> name().contains("NOT_" + undo.toUpperCase(Locale.ROOT)))
+                    .map(undo -> "refuse " + undo)
+                    .toArray(String[]::new);
+        }
+
+        boolean is(String word) {
+            return name().startsWith(word);
+        }
+    }
+
+    static Stream<Arguments> pairs() {
+        return Stream.of(State.values())
+                .flatMap(state -> Stream.of(Ending.values())
+                        .filter(ending -> state.isAtOrBefore(ending.latest))
+                        .flatMap(ending ->
+                                Stream.of(Layout.values()).map(layout -> Arguments.of(state, ending, layout))));
+    }
+
+    @ParameterizedTest
+    @MethodSource("pairs")
+    void anOrderKeepsWhatTheProvidersDidSinceTheCopy(State state, Ending ending, Layout layout) {
+        run(layout, shop -> {
+            SeenOrder order = reach(shop, state, ending);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, ending);
+            List<String> before = restore(shop, copy);
+            shop.idle(PARKING_SECONDS);
+
+            assertReconciled(shop, order, state, ending, before);
+        });
+    }
+
+    /** The first restore carries the order on, so the second finds calls that were made under a restored copy. */
+    @ParameterizedTest
+    @EnumSource
+    void theSameCopyCanBeRestoredTwice(State state) {
+        run(Layout.APART, shop -> {
+            SeenOrder order = reach(shop, state, Ending.CAPTURED);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, state.is("CAPTURING") ? Ending.NOTHING : Ending.ONE_MORE_STEP);
+            restore(shop, copy);
+            goOn(shop, order);
+            List<String> before = restore(shop, copy);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(before).contains("capture");
+            assertReconciled(shop, order, state, Ending.CAPTURED, before);
+        });
+    }
+
+    /** Each node in turn is killed while the look-ups are refused, so the last leaders took over from replicas that stayed up. */
+    @ParameterizedTest
+    @EnumSource
+    void theNeedToReconcileOutlastsAChangeOfLeader(State state) {
+        run(Layout.APART, shop -> {
+            SeenOrder order = reach(shop, state, Ending.CAPTURED);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.CAPTURED);
+            List<String> before = restore(shop, copy, "refuse lookup");
+            for (int node : shop.world.plan.founders()) {
+                shop.world.fleet.cluster().kill(node);
+                shop.idle(3);
+                shop.world.fleet.startIfDead(node);
+                shop.awaitNodes();
+            }
+            shop.heal();
+            shop.idle(90);
+
+            assertReconciled(shop, order, state, Ending.CAPTURED, before);
+        });
+    }
+
+    /** The node that sends the first, second or third look-up dies before it hears the answer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aLeaderMayDieWithItsLookUpUnanswered(int call) {
+        for (State state : List.of(State.WAITING_AT_PAYMENT, State.STUCK_AT_STOCK)) {
+            run(Layout.APART, shop -> {
+                SeenOrder order = reach(shop, state, Ending.CAPTURED);
+                Backups.Copy copy = shop.world.backups.take();
+                end(shop, order, state, Ending.CAPTURED);
+                killAtCall(shop, call);
+                List<String> before = restore(shop, copy);
+                shop.idle(2 * PARKING_SECONDS);
+
+                assertReconciled(shop, order, state, Ending.CAPTURED, before);
+            });
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void untilItIsLookedUpAnOrderClaimsNothingAndCanBeNeitherCancelledNorReplayed(State state) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, state, Ending.CAPTURED);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.CAPTURED);
+            List<String> before = restore(shop, copy, "refuse lookup");
+
+            List<Exchange> answers = List.of(shop.intervene("cancel", order), shop.intervene("replay", order));
+            shop.post("/v1/cancellations", "{}");
+            shop.idle(PARKING_SECONDS);
+            SeenOrder seen = shop.read(order);
+
+            assertThat(shop.executed()).as("what the providers did").isEqualTo(before);
+            // An order that is not stuck can't be cancelled anyway, and its replay does nothing.
+            assertThat(answers)
+                    .extracting(Exchange::getProblem)
+                    .isEqualTo(state.is("STUCK") ? List.of("unavailable", "unavailable") : List.of("not_stuck", ""));
+            assertThat(seen.getHold()).isEqualTo("unknown");
+            assertThat(seen.getCharge()).isEqualTo(state.is("CAPTURING") ? "charging" : "unknown");
+            assertThat(seen.getStatus()).as("it is not parked for its budget").isEqualTo(order.getStatus());
+            shop.heal();
+            shop.idle(90);
+            assertReconciled(shop, order, state, Ending.CAPTURED, before);
+        });
+    }
+
+    /** The step's row knows nothing of what the replay did, and the cancellation must undo that too. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "STUCK_AT_(PAYMENT|STOCK).*")
+    void aCancellationUndoesWhatAReplayDidSinceTheCopy(State state) {
+        run(Layout.APART, shop -> {
+            SeenOrder order = reach(shop, state, Ending.ONE_MORE_STEP);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.ONE_MORE_STEP);
+            restore(shop, copy, "refuse reserve", "refuse book");
+            shop.idle(PARKING_SECONDS);
+            cancel(shop, order, Ending.CANCELLED);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold)
+                    .containsExactly("cancelled", "none");
+        });
+    }
+
+    private static void run(Layout layout, Consumer<Shop> script) {
+        List<Integer> all = List.of(0, 1, 2);
+        Plan plan = Shop.small(RETRY_BUDGET, Duration.ofSeconds(1), 2)
+                .with(
+                        layout == Layout.APART
+                                ? Map.of("intake", all, "payment", all, "stock", all, "shipping", all)
+                                : Map.of(),
+                        List.of());
+        Shop.run(plan, Plant.NONE, shop -> {
+            for (Provider provider : Provider.values()) {
+                shop.world.providers.put(provider, "settings", "{'key_lifetime_s':0.05}");
+            }
+            script.accept(shop);
+        });
+    }
+
+    /** Places an order that can have this ending, and holds it up in this state. */
+    private static SeenOrder reach(Shop shop, State state, Ending ending) {
+        Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+        if (ending == Ending.DECLINED) {
+            request.getPlaceBuilder().setPaymentToken("tok_decline");
+        } else if (ending.is("OUT_OF_STOCK")) {
+            shop.world.providers.put(WAREHOUSE, "stock/TEAPOT", "{'units':0}");
+        } else if (ending.is("UNDELIVERABLE")) {
+            request.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setPostalCode("00000");
+        }
+        if (state == State.STUCK_ON_POISON) {
+            shop.deploy(true);
+        } else if (state.is("IN_DOUBT")) {
+            shop.fail("lose_reply " + state.operation, "refuse lookup", "refuse void");
+        } else {
+            shop.fail("refuse " + state.operation);
+        }
+        SeenOrder order = shop.ask(request).getOrders(0);
+        if (state.is("STUCK") || state.is("REPLAYING")) {
+            awaitStuck(shop, order);
+        }
+        if (state.is("REPLAYING")) {
+            assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
+        }
+        shop.idle(2);
+        SeenOrder copied = shop.read(order);
+        assertThat(copied.getStatus())
+                .isEqualTo(
+                        state.is("STUCK")
+                                ? "stuck"
+                                : state.is("REPLAYING") ? "replaying" : state.is("WAITING") ? "pending" : "confirmed");
+        return copied;
+    }
+
+    private static void end(Shop shop, SeenOrder order, State state, Ending ending) {
+        if (state == State.STUCK_ON_POISON) {
+            shop.deploy(false);
+        }
+        switch (ending) {
+            case NOTHING -> {}
+            case ONE_MORE_STEP -> goOn(shop, order, "refuse " + FORWARD.get(FORWARD.indexOf(state.operation) + 1));
+            case CANCELLED, CANCELLED_BUT_NOT_VOIDED, CANCELLED_BUT_NOT_RELEASED -> cancel(shop, order, ending);
+            case CANCELLED_AT_SHIPPING -> {
+                goOn(shop, order, "refuse book");
+                cancel(shop, order, ending);
+            }
+            case CAPTURED -> {
+                goOn(shop, order);
+                assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            }
+            default -> {
+                goOn(shop, order, ending.faults());
+                assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            }
+        }
+    }
+
+    /** Lets the order go as far as these faults allow. */
+    private static void goOn(Shop shop, SeenOrder order, String... faults) {
+        if (order.getStatus().equals("stuck")) {
+            // A replay waits for the void of an authorization in doubt, which the faults may refuse.
+            shop.heal();
+            shop.idle(PARKING_SECONDS);
+        }
+        shop.fail(faults);
+        shop.idle(PARKING_SECONDS);
+        SeenOrder seen = shop.read(order);
+        if (seen.getStatus().equals("stuck") && seen.getStep().equals(order.getStep())) {
+            assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(PARKING_SECONDS);
+        }
+    }
+
+    private static void cancel(Shop shop, SeenOrder order, Ending ending) {
+        awaitStuck(shop, order);
+        assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+        shop.fail(ending.faults());
+        shop.idle(PARKING_SECONDS);
+    }
+
+    private static void awaitStuck(Shop shop, SeenOrder order) {
+        shop.await(
+                "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId(),
+                shown -> shown.get("status").asString().equals("stuck"));
+    }
+
+    /**
+     * Restores the copy, with only these faults left and the goods back in stock, so that a call which is repeated succeeds.
+     * Returns what the providers had done by then.
+     */
+    private static List<String> restore(Shop shop, Backups.Copy copy, String... faults) {
+        List<String> before = new ArrayList<>();
+        shop.world.backups.restore(copy, () -> {
+            shop.fail(faults);
+            shop.world.providers.put(WAREHOUSE, "stock/TEAPOT", "{'units':100}");
+            before.addAll(shop.executed());
+        });
+        shop.awaitNodes();
+        return before;
+    }
+
+    private static void killAtCall(Shop shop, int call) {
+        shop.world.cues.onNext(Cues.Moment.CALLED_A_PROVIDER, node -> {
+            if (call > 1) {
+                killAtCall(shop, call - 1);
+                return;
+            }
+            // By then the request has left, and its answer is not back.
+            shop.world
+                    .simulation
+                    .loop()
+                    .schedule(
+                            Duration.ofNanos(200_002),
+                            () -> shop.world.fleet.cluster().kill(node));
+            shop.world.simulation.loop().schedule(Duration.ofSeconds(3), () -> shop.world.fleet.startIfDead(node));
+        });
+    }
+
+    /** A verdict of the call at which an order is stuck may be that of a try in doubt, and so doesn't prove a replay. */
+    private static boolean showsOnlyTheStuckCall(State state, Ending ending) {
+        return ending == Ending.ONE_MORE_STEP
+                || ending == Ending.DECLINED
+                || (ending.name().endsWith("NOT_VOIDED")
+                        && !ending.is("CANCELLED")
+                        && ending.latest.equals(state.operation));
+    }
+
+    /** The judge then checks that nothing was done twice or left over, after a replay of what is still stuck. */
+    private static void assertReconciled(Shop shop, SeenOrder order, State state, Ending ending, List<String> before) {
+        if (state.is("STUCK") && showsOnlyTheStuckCall(state, ending)) {
+            goOn(shop, order);
+        }
+        List<String> executed = shop.executed();
+        List<String> since = executed.subList(before.size(), executed.size());
+        assertThat(since)
+                .as("what was done after the restore, following %s", before)
+                .noneMatch(operation -> before.contains(operation) && FORWARD.contains(operation));
+        SeenOrder seen = shop.read(order);
+        if (ending == Ending.DECLINED || ending.is("OUT_OF_STOCK") || ending.is("UNDELIVERABLE")) {
+            assertThat(since).as("what was done for a rejected order").doesNotContainAnyElementsOf(FORWARD);
+            assertThat(seen)
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
+                    .containsExactly("rejected", "none", "uncharged");
+        } else if (before.contains("release") || before.contains("unbook")) {
+            assertThat(since).as("what was done for a cancelled order").doesNotContainAnyElementsOf(FORWARD);
+            assertThat(seen)
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
+                    .containsExactly("cancelled", "none", "uncharged");
+        } else if (ending.is("CANCELLED") && before.contains("void")) {
+            assertThat(since).as("what was done on a voided hold").doesNotContainAnyElementsOf(FORWARD);
+            assertThat(seen)
+                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
+                    .containsExactly("stuck", "uncharged");
+            assertThat(seen.getHold()).isNotEqualTo("held");
+            assertThat(seen.getReason())
+                    .isEqualTo(state == State.STUCK_AT_PAYMENT_IN_DOUBT ? order.getReason() : "processing_error");
+        } else if (state.is("STUCK") && (ending == Ending.NOTHING || ending.is("CANCELLED"))) {
+            assertThat(since).as("what was done for a stuck order").doesNotContainAnyElementsOf(FORWARD);
+            assertThat(seen)
+                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
+                    .containsExactly("stuck", "uncharged");
+        } else {
+            assertThat(seen)
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
+                    .containsExactly("confirmed", "held", "charged");
+            assertThat(seen.getReplays()).isGreaterThanOrEqualTo(state.is("STUCK") ? 1 : 0);
+        }
+    }
+}

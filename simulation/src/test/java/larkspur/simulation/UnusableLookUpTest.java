@@ -1,0 +1,88 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.simulators.v1.Call;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A provider's adapter answers the look-up of a call in doubt with a verdict that the call's operation can't have. */
+class UnusableLookUpTest {
+    /** Replaces one word of every look-up's answer with another, until it is fixed. */
+    private static final class FaultyAdapter implements Plant {
+        private final String result;
+        private final String wrongResult;
+        boolean fixed;
+
+        FaultyAdapter(String result, String wrongResult) {
+            this.result = '"' + result + '"';
+            this.wrongResult = '"' + wrongResult + '"';
+        }
+
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return (request, timeout, callback) -> client.send(
+                    request,
+                    timeout,
+                    answer -> callback.accept(
+                            !fixed && request.path().equals("/v1/lookup") && answer instanceof HttpResponse response
+                                    ? new HttpResponse(
+                                            response.status(),
+                                            response.headers(),
+                                            response.text()
+                                                    .replace(result, wrongResult)
+                                                    .getBytes(StandardCharsets.UTF_8))
+                                    : answer));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "capture, captured, authorized, payment, charging",
+        "reserve, reserved, booked, stock, uncharged",
+        "book, booked, reserved, shipping, uncharged"
+    })
+    void theCallIsParkedInDoubtAndAReplayLooksTheSameKeyUp(
+            String operation, String result, String wrongResult, String service, String charge) {
+        FaultyAdapter adapter = new FaultyAdapter(result, wrongResult);
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), adapter, shop -> {
+            shop.fail("lose_reply " + operation);
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.heal();
+
+            // The first replay meets the same answer.
+            for (int replay = 0; replay < 2; replay++) {
+                shop.idle(60);
+                assertThat(shop.get(Operators.DEAD_LETTERS).get("dead_letters"))
+                        .extracting(
+                                letter -> letter.get("service").asString(),
+                                letter -> letter.get("reason").asString())
+                        .containsExactly(tuple(service, "processing_error"));
+                assertThat(shop.read(order).getCharge()).isEqualTo(charge);
+                adapter.fixed = replay == 1;
+                assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
+            }
+            shop.awaitRest();
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+            List<Call> calls = shop.world.providers.calls();
+            assertThat(calls)
+                    .filteredOn(call -> call.getOperation().equals(operation))
+                    .singleElement()
+                    .satisfies(sent -> assertThat(calls)
+                            .filteredOn(call -> !call.getClose().isEmpty())
+                            .hasSizeGreaterThan(2)
+                            .allMatch(lookUp -> lookUp.getClose().equals(sent.getKey())));
+        });
+    }
+}
