@@ -198,12 +198,19 @@ final class Flight implements Consumer<Answer> {
 
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.testament().answered(place.number(), answer);
-        finish(resultOf(answer));
+        // A call that ran out of time or lost its connection while this node stood still is no failure of the
+        // provider's.
+        boolean ownFault = resultOf(answer) == Result.FAILED && reign.hasStalledSince(startMillis);
+        finish(ownFault ? Result.UNUSED : resultOf(answer));
         if (!reign.isCurrent()) {
             return;
         }
         Task task = queue.get(place);
         Call call = task.getCall();
+        if (ownFault) {
+            putBack(answer instanceof Provider.Refused ? asKnown(task) : task);
+            return;
+        }
         switch (answer) {
             case Provider.Decided(Verdict verdict) -> decide(task, verdict, lookedUp);
             case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");

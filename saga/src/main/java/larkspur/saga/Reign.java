@@ -22,6 +22,9 @@ final class Reign {
     private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
     private static final long CONGESTED_BYTES = 1 << 20;
 
+    /** Ten periods of upkeep, and far more than a busy loop runs late. */
+    private static final Duration STALL = Duration.ofSeconds(1);
+
     private final Surroundings world;
     private final StoreId id;
     private final Term term;
@@ -37,6 +40,8 @@ final class Reign {
     private final Questions questions = new Questions();
     private final @Nullable Dispatcher dispatcher;
     private boolean current = true;
+    private long upkeptMillis;
+    private long stalledMillis = -1;
 
     Reign(
             Surroundings world,
@@ -64,6 +69,7 @@ final class Reign {
                 .map(outlet -> new Dispatcher(
                         this, outlet, participant.ledgers(), new Testament(world.loop(), post, id), inheritance))
                 .orElse(null);
+        upkeptMillis = elapsedMillis();
         share.addStores(1);
         world.loop().execute(this::upkeep);
     }
@@ -111,6 +117,8 @@ final class Reign {
         if (!current) {
             return;
         }
+        noteStall();
+        upkeptMillis = elapsedMillis();
         header.saveClockAfter(CLOCK_AGE_WHEN_IDLE);
         outbox.upkeep();
         boolean busy = false;
@@ -124,6 +132,18 @@ final class Reign {
         long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * share.stores() : Saga.UPKEEP_PERIOD.toNanos();
         long wait = busy ? period : period - Math.floorMod(world.loop().nanoTime(), period);
         world.loop().schedule(Duration.ofNanos(wait), this::upkeep);
+    }
+
+    /** Whether this node has stood still, as a frozen one does, at some time after this reading of the store's clock. */
+    boolean hasStalledSince(long millis) {
+        noteStall();
+        return stalledMillis > millis;
+    }
+
+    private void noteStall() {
+        if (elapsedMillis() - upkeptMillis > STALL.toMillis()) {
+            stalledMillis = upkeptMillis + STALL.toMillis();
+        }
     }
 
     private Optional<Boolean> attemptPiece(Predicate<Transaction> piece) {
