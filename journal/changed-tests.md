@@ -48,3 +48,7 @@ This is a second, independent reading, by a model that wrote none of the changes
 
 After that reading, the simulation came to match keys with orders one by one, and `verify` to refuse `unknown` on an order that was called off and `delayed` on a stuck one.
 `verify` still can't tell whether a run had a cold start or a node fault, so only the outside check ties those two words to their causes.
+
+The simulation's `Excuses`, and `Closing`'s dismissal of expired captures, were read by the author of the pipeline's change, who did not write them, and accepted. Three excuses apply only to
+seeds with a restore or with holds of seconds, which are new, and the fourth only to the new reason `hold_expired` under a stepped clock. One marks a real limit: an order is shipped
+and not charged if payment is down from its booking until its hold expires.

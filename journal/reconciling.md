@@ -56,3 +56,11 @@ A booking that is heard of after the expiry is parked in doubt, so that the repl
 A retry that was due at the budget's end was parked by the sweep before it got its turn. Always giving it a turn does not work: with half of 1,000 orders a second failing, the
 retries' share is 100 a second and 500 a second arrive. So a task is parked untried only if a call that left after its budget ended has failed while the operation is down, or
 as the last of 16 failed retries in a row.
+
+The outside check then found three orders still pending 3.2 s after their budget, against its limit of 3: a provider's operations take turns at probing, so the forward one was
+probed only every 2.8 s. It is now probed once a second while a spent task waits.
+
+## A frozen node's own timeouts
+
+With the gate fixed, 14 reads on a real cluster still said `payment_unavailable` after two nodes thawed. Their calls had timed out during the freeze. A call that fails after its
+node has stood still for a second now goes back to its queue, and counts against nobody. The next run, with two freezes, had none.

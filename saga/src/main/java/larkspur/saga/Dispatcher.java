@@ -290,6 +290,10 @@ final class Dispatcher {
      * hopeless. The provider may have come back at the last moment.
      */
     private boolean giveUpWaiting(TaskQueue queue) {
+        Map.Entry<Place, Task> oldest = queue.peek();
+        if (oldest != null && wasSpent(oldest.getValue(), 0)) {
+            forward.circuit().hastenProbe();
+        }
         Optional<Duration> hopeless =
                 forward.circuit().lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
         Predicate<Task> over = task -> hasExpired(task)

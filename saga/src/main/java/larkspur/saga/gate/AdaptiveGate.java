@@ -106,6 +106,11 @@ public final class AdaptiveGate implements Gate {
         }
 
         @Override
+        public void hastenProbe() {
+            prober.hasten();
+        }
+
+        @Override
         public Optional<Duration> lastFoundHopeless() {
             return failedInARow >= (isDown() ? 1 : Silence.RUN)
                     ? Optional.of(Duration.ofNanos(clock.getAsLong() - lastFailedSentAt))

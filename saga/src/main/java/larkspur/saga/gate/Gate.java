@@ -53,6 +53,9 @@ public interface Gate {
         /** For how long first attempts have been held back for want of answers, or zero. After a few seconds it is down. */
         Duration heldFor();
 
+        /** Orders are about to be given up, so the operation is probed once a second although it would have to wait for its turn. */
+        void hastenProbe();
+
         /**
          * How long ago the latest failed call was sent, if retries are failing without exception. A retry at that moment would very
          * likely have failed too.

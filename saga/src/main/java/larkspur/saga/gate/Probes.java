@@ -11,6 +11,9 @@ final class Probes {
     private static final long MIN_GAP_NANOS = 100_000_000;
     private static final long MAX_GAP_NANOS = 1_400_000_000;
 
+    /** An order should read stuck within a second or two of its budget's end. */
+    private static final long HASTENED_GAP_NANOS = 1_000_000_000;
+
     /** Callers ask every 5 ms, so one that must wait this much longer loses to any other that wants the probe. */
     private static final long YIELD_NANOS = 10_000_000;
 
@@ -39,16 +42,30 @@ final class Probes {
     /** One operation's place in the schedule. */
     final class Prober {
         private long lastProbe;
+        private long probedAt;
+        private boolean hastened;
+
+        void hasten() {
+            hastened = true;
+        }
 
         /** Yields to operations that were probed longer ago. Retries yield too: their orders may never succeed. */
         boolean tryProbe(Lane lane, long now) {
             long yields = Math.max(0, ROUND - (sent - lastProbe)) + (lane == Lane.RETRY ? 1 : 0);
             if (now < dueAt + yields * YIELD_NANOS) {
-                return false;
+                // It is out of turn, and leaves the schedule to the other operations.
+                return hastened && now - probedAt >= HASTENED_GAP_NANOS && probing(now);
             }
+            probing(now);
             lastProbe = ++sent;
             long gap = Math.clamp((now - changedAt) / 3, MIN_GAP_NANOS, MAX_GAP_NANOS);
             dueAt = now + (long) (gap * random.nextDouble(0.9, 1.1));
+            return true;
+        }
+
+        private boolean probing(long now) {
+            probedAt = now;
+            hastened = false;
             return true;
         }
     }

@@ -105,7 +105,7 @@ public final class Payment implements StepRules {
     }
 
     private static Event.Builder authorized(ProviderRequest request, long expiresAt) {
-        return request.getRenews()
+        return request.getRenewedIn() != 0
                 ? Event.newBuilder().setHoldRenewed(HoldRenewed.newBuilder().setHoldExpiresAt(expiresAt))
                 : Event.newBuilder()
                         .setPaymentAuthorized(PaymentAuthorized.newBuilder()

@@ -154,7 +154,10 @@ public final class Errand {
         count(call);
         boolean forward = call.getOperation().equals(rules.operations().forward());
         Reconciliation.Finding finding = new Reconciliation(
-                        rules.operations().effect(), ledger, work.tx().wallMillis())
+                        rules.operations().effect(),
+                        ledger,
+                        work.tx().wallMillis(),
+                        work.tx().incarnation())
                 .of(call, existing().getPhase() == Phase.FOLLOWING_UP);
         // No key that the provider has seen may be used again. The forward count tells which of those this step knows,
         // until then.
@@ -270,7 +273,7 @@ public final class Errand {
             return;
         }
         ProviderRequest request = Bytes.decode(ProviderRequest.parser(), done.getRequest()).toBuilder()
-                .setRenews(true)
+                .setRenewedIn(work.tx().incarnation())
                 .build();
         callUndo(done.getKey());
         save(phase(Phase.REVERSING_TO_RESUME).setCall(newCall(rules.operations().forward(), request)));

@@ -29,8 +29,10 @@ final class Reconciliation {
     private final Effect effect;
     private final Ledger ledger;
     private final long now;
+    private final int incarnation;
 
-    Reconciliation(Effect effect, Ledger ledger, long now) {
+    Reconciliation(Effect effect, Ledger ledger, long now, int incarnation) {
+        this.incarnation = incarnation;
         this.effect = effect;
         this.ledger = ledger;
         this.now = now;
@@ -56,11 +58,17 @@ final class Reconciliation {
         boolean overtaken = ledger.capture().isPresent() || (isHoldLive() && !latest.equals(request));
         return overtaken
                 ? new Overtaken()
-                : madeOrDue(ledger.undone(effect).filter(_ -> latest.equals(request)), request);
+                : madeOrDue(
+                        ledger.undone(effect).filter(_ -> latest.equals(request)),
+                        ledger.undone(effect).isEmpty() ? latest : request);
     }
 
     /** An authorization from before this call's key is one that the step knows, and has had voided. */
     private Finding authorization(Call call, ProviderRequest request) {
+        if (!isHoldLive() && request.getRenewedIn() == incarnation && !ledger.isRenewalDeclined()) {
+            // The operator has asked since the restore, and so not for any hold that the ledger has.
+            return new Due(request);
+        }
         Ledger unknown = isHoldLive()
                 ? ledger
                 : ledger.only(verdict -> verdict.getKey().equals(call.getKey())
