@@ -10,6 +10,9 @@ import java.util.function.IntConsumer;
  * never changed. All calls, both ways, are on the loop.
  */
 public interface Network {
+    /** Sending a larger message is a bug, and throws. */
+    int MOST_MESSAGE_BYTES = 64 << 20;
+
     /** Keeps the layers that share a connection apart. The numbers are part of the wire format. */
     enum Topic {
         REPLICATION(1),

@@ -102,6 +102,9 @@ final class Appender {
         long bytes = 0;
         for (; to.index < last && bytes < ENOUGH_BYTES; to.index++) {
             ByteString effects = log.read(to.index + 1);
+            if (bytes > 0 && effects.size() > ENOUGH_BYTES) {
+                break;
+            }
             bytes += effects.size();
             append.addEntries(Raft.Entry.newBuilder()
                     .setTerm(log.positionOf(to.index + 1).term())

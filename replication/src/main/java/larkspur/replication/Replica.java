@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Function;
+import larkspur.platform.Network;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
 import larkspur.replication.v1.Answer;
@@ -86,6 +87,10 @@ final class Replica {
                         "The rows and the log of " + group.name() + " don't meet, and it has no other copy");
             }
             log.reset(checkpoint);
+        }
+        if (group.hasPeers()) {
+            // Release 0.1.0 could seal an entry that was too large to send. No peer has it, so it never committed.
+            log.dropOversized(checkpoint.index(), Network.MOST_MESSAGE_BYTES);
         }
         rows = opened;
         group.roster().load(rows, log);

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * and a majority has confirmed that this node still led after the request came. A deposed leader stays silent.
  */
 final class Desk<Q extends MessageLite, R extends MessageLite> {
-    private static final long MOST_UNCOMMITTED_BYTES = 8 << 20;
 
     private final Loop loop;
     private final Answerer<Q, R> service;
@@ -52,9 +51,7 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         if (!service.isSheddable(request)) {
             return true;
         }
-        boolean room = reign.store().uncommittedBytes()
-                        <= MOST_UNCOMMITTED_BYTES / reign.share().stores()
-                && admission.hasRoom();
+        boolean room = reign.backpressure().hasRoom() && admission.hasRoom();
         if (room) {
             admission.take();
         }

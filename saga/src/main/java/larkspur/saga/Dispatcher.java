@@ -185,8 +185,8 @@ final class Dispatcher {
         Operation operation = new Operation(
                 lane == Lane.FIRST,
                 outlet.gate().circuit(name),
-                new TaskQueue(reign.rows(), name, lane),
-                new TaskQueue(reign.rows(), name, Lane.RETRY));
+                new TaskQueue(reign.rows(), reign.share(), name, lane),
+                new TaskQueue(reign.rows(), reign.share(), name, Lane.RETRY));
         operations.put(name, operation);
         return operation;
     }
@@ -226,7 +226,7 @@ final class Dispatcher {
     }
 
     private void startWaiting(Operation operation, TaskQueue queue) {
-        while (catchUp.allows() && isDue(queue)) {
+        while (catchUp.allows() && isDue(queue) && reign.backpressure().hasRoom()) {
 
             // The oldest may be failing by themselves, so a newer order makes the better probe.
             boolean probe = queue.lane() == Lane.FIRST && operation.circuit().isDown();
@@ -300,6 +300,9 @@ final class Dispatcher {
                 || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         boolean any = false;
         for (Map.Entry<Place, Task> waiting : queue.waiting(over, ABANDONS_AT_A_TIME)) {
+            if (!reign.backpressure().hasRoom()) {
+                break;
+            }
             Task task = waiting.getValue();
             if (hasExpired(task)
                     ? reign.attempt(tx -> outlet.caller().onExpired(tx, task.getCall())) == null

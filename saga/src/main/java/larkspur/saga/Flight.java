@@ -79,13 +79,11 @@ final class Flight implements Consumer<Answer> {
         Call call = next.setInDoubt(true).build();
         dispatcher.whenCommitted(this, () -> {
             if (reign.elapsedMillis() - nowMillis > TOO_OLD.toMillis()) {
-                finish(Result.UNUSED);
-                putBack(asKnown(queue.get(place)));
+                leave(Result.UNUSED, stored -> putBack(asKnown(stored)));
             } else if (dispatcher.needsReconciling(call)) {
                 lookUp.run(call, answer -> lookUpOwn(call, answer));
             } else if (dispatcher.isExpired(call)) {
-                finish(Result.UNUSED);
-                expire(asKnown(queue.get(place)));
+                leave(Result.UNUSED, stored -> expire(asKnown(stored)));
             } else if (wasInDoubt) {
                 dispatcher.inheritance().await(place.number(), inherited -> resolve(call, inherited));
             } else {
@@ -102,8 +100,7 @@ final class Flight implements Consumer<Answer> {
         if (!reign.isCurrent()) {
             cancel();
         } else if (inherited.isPresent()) {
-            finish(Result.UNUSED);
-            decide(queue.get(place), inherited.get(), false);
+            leave(Result.UNUSED, stored -> decide(stored, inherited.get(), false));
         } else {
             permit.countLookup();
             dispatcher.testament().sent(place.number());
@@ -121,20 +118,17 @@ final class Flight implements Consumer<Answer> {
             permit.sent();
             outlet.provider().lookUp(call, answer -> {
                 if (answer instanceof Provider.Listed(List<Verdict> own) && reign.isCurrent()) {
-                    reconcile(Stream.concat(others.stream(), own.stream()).toList());
+                    if (reign.backpressure().hasRoom()) {
+                        reconcile(Stream.concat(others.stream(), own.stream()).toList());
+                    } else {
+                        leave(Result.ANSWERED, this::putBack);
+                    }
                 } else {
                     accept(answer);
                 }
             });
         } else {
-            finish(Result.UNUSED);
-            Task task = queue.get(place);
-            if (elsewhere instanceof Provider.Throttled) {
-                putBack(task);
-            } else {
-                queue.remove(place);
-                dispatcher.postpone(task);
-            }
+            leave(Result.UNUSED, elsewhere instanceof Provider.Throttled ? this::putBack : this::postpone);
         }
     }
 
@@ -166,6 +160,17 @@ final class Flight implements Consumer<Answer> {
         finish(Result.UNUSED);
     }
 
+    /** Gives the permit back at once, since the gate must not take this node's own wait for the provider's. */
+    private void leave(Result result, Consumer<Task> then) {
+        finish(result);
+        reign.backpressure().whenRoom(() -> then.accept(queue.get(place)));
+    }
+
+    private void postpone(Task task) {
+        queue.remove(place);
+        dispatcher.postpone(task);
+    }
+
     private void finish(Result result) {
         permit.finish(result);
         lookUp.cancel();
@@ -173,7 +178,9 @@ final class Flight implements Consumer<Answer> {
     }
 
     private void closed(Answer answer) {
-        if (answer instanceof Provider.Blocked && reign.isCurrent()) {
+        if (answer instanceof Provider.Blocked
+                && reign.isCurrent()
+                && reign.backpressure().hasRoom()) {
             dispatcher.testament().answered(place.number(), answer);
             Task task = queue.get(place);
             queue.update(place, prepare(task.toBuilder(), Dispatcher.rekey(task.getCall()), reign.elapsedMillis()));
@@ -202,9 +209,12 @@ final class Flight implements Consumer<Answer> {
         // provider's.
         boolean ownFault = resultOf(answer) == Result.FAILED && reign.hasStalledSince(startMillis);
         finish(ownFault ? Result.UNUSED : resultOf(answer));
-        if (!reign.isCurrent()) {
-            return;
+        if (reign.isCurrent()) {
+            reign.backpressure().whenRoom(() -> record(answer, lookedUp, ownFault));
         }
+    }
+
+    private void record(Answer answer, boolean lookedUp, boolean ownFault) {
         Task task = queue.get(place);
         Call call = task.getCall();
         if (ownFault) {

@@ -37,6 +37,7 @@ final class Inbox {
     private static final int FIRST_WAIT_MILLIS = 1000;
     private static final int MOST_DOUBLINGS = 5;
     private static final int RETRIES_AT_A_TIME = 200;
+    private static final int RETRY_BYTES_AT_A_TIME = 256 << 10;
 
     private final Reign reign;
     private final Post post;
@@ -162,19 +163,21 @@ final class Inbox {
         mayHaveFailed = false;
         long now = reign.elapsedMillis();
         Map<ByteString, FailedEvent> due = new LinkedHashMap<>();
+        int[] bytes = {0};
         FAILED.scan(reign.rows(), ByteString.EMPTY, ByteString.EMPTY, (key, failed) -> {
             mayHaveFailed = true;
             if (Bytes.longAt(key, 0) > now) {
                 return false;
             }
             due.put(key, failed);
-            return due.size() < RETRIES_AT_A_TIME;
+            bytes[0] += failed.getSerializedSize();
+            return due.size() < RETRIES_AT_A_TIME && bytes[0] < RETRY_BYTES_AT_A_TIME;
         });
         due.forEach((key, failed) -> {
             FAILED.delete(reign.rows(), key);
             handleAgain(failed.getEvent(), failed.getFailures());
         });
-        return due.size() == RETRIES_AT_A_TIME;
+        return due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
     }
 
     static List<Envelope> parked(Rows rows, ByteString subject) {

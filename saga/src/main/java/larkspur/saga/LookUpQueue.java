@@ -47,10 +47,14 @@ final class LookUpQueue {
     }
 
     private void finish(Call call, Provider.Answer answer) {
-        subjects.remove(call.getSubject());
         if (reign.isCurrent() && answer instanceof Provider.Listed(List<Verdict> verdicts)) {
-            reign.attempt(tx -> reign.service().onLookedUp(tx, call, verdicts));
-            startWaiting();
+            reign.backpressure().whenRoom(() -> {
+                subjects.remove(call.getSubject());
+                reign.attempt(tx -> reign.service().onLookedUp(tx, call, verdicts));
+                startWaiting();
+            });
+        } else {
+            subjects.remove(call.getSubject());
         }
     }
 }

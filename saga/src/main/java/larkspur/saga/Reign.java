@@ -20,7 +20,6 @@ final class Reign {
     private static final Duration BUSY_UPKEEP_PERIOD = Duration.ofMillis(10);
     private static final Duration CLOCK_AGE_WHEN_BUSY = Duration.ofMillis(250);
     private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
-    private static final long CONGESTED_BYTES = 1 << 20;
 
     /** Ten periods of upkeep, and far more than a busy loop runs late. */
     private static final Duration STALL = Duration.ofSeconds(1);
@@ -122,7 +121,7 @@ final class Reign {
         header.saveClockAfter(CLOCK_AGE_WHEN_IDLE);
         outbox.upkeep();
         boolean busy = false;
-        if (store().uncommittedBytes() < CONGESTED_BYTES) {
+        if (backpressure().hasRoom()) {
             busy = service.upkeep(this::attemptPiece);
             busy |= inbox.retryFailed();
             lookUps.startWaiting();
@@ -169,6 +168,10 @@ final class Reign {
 
     Service service() {
         return service;
+    }
+
+    Backpressure backpressure() {
+        return term.backpressure();
     }
 
     Share share() {

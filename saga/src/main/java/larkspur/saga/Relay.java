@@ -136,7 +136,11 @@ final class Relay {
     }
 
     private void catchUp() {
-        for (int reads = 0; reads < READS_AT_A_TIME && mayAdvance(); reads++) {
+        for (int reads = 0;
+                reads < READS_AT_A_TIME
+                        && mayAdvance()
+                        && (neighbour == null || reign.backpressure().hasRoom());
+                reads++) {
             send(outbox.read(cursor + 1));
         }
     }

@@ -3,7 +3,7 @@ package larkspur.saga;
 /** What one service's stores on a node have between them, so that a node that leads many shards takes on no more than with one. */
 final class Share {
     /** Ordinary orders meet the gate's bound on the number of calls long before this. */
-    static final long MOST_BYTES_IN_FLIGHT = 32 << 20;
+    static final long MOST_BYTES_IN_FLIGHT = 16 << 20;
 
     private int stores;
     private long bytesInFlight;

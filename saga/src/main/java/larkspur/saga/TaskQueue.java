@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class TaskQueue {
     private static final Table<Task> TASKS = new Table<>('T', Task.getDefaultInstance());
     private static final int MOST_IN_MEMORY = 2048;
-    private static final int MOST_BYTES_IN_MEMORY = 1 << 20;
+
+    /** For one lane of one operation, in all the stores that a node leads. */
+    private static final int MOST_BYTES_IN_MEMORY = 4 << 20;
+
     private static final int READS_AT_A_TIME = 256;
 
     /** A task's place in the queue. First attempts are all due at 0. */
@@ -36,6 +39,7 @@ final class TaskQueue {
     }
 
     private final Rows rows;
+    private final Share share;
     private final Lane lane;
     private final ByteString prefix;
     private final NavigableMap<Place, Task> head = new TreeMap<>();
@@ -46,7 +50,8 @@ final class TaskQueue {
     /** Waiting tasks from here on are only in the store. Null if there are none. */
     private @Nullable Place unread = new Place(0, 0);
 
-    TaskQueue(Rows rows, String operation, Lane lane) {
+    TaskQueue(Rows rows, Share share, String operation, Lane lane) {
+        this.share = share;
         this.rows = rows;
         this.lane = lane;
         this.prefix = ByteString.copyFromUtf8(operation + (lane == Lane.RETRY ? "/r" : "/f"));
@@ -124,7 +129,8 @@ final class TaskQueue {
     private void offer(Place place, Task task) {
         if (unread == null || place.compareTo(unread) < 0) {
             remember(place, task);
-            while (head.size() > MOST_IN_MEMORY || (headBytes > MOST_BYTES_IN_MEMORY && head.size() > 1)) {
+            while (head.size() > MOST_IN_MEMORY
+                    || (headBytes > MOST_BYTES_IN_MEMORY / share.stores() && head.size() > 1)) {
                 unread = head.lastKey();
                 forget(unread);
             }
@@ -145,7 +151,7 @@ final class TaskQueue {
         unread = null;
         TASKS.scan(rows, prefix, keyOf(from), (key, task) -> {
             Place place = new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
-            if (head.size() == READS_AT_A_TIME || headBytes > MOST_BYTES_IN_MEMORY) {
+            if (head.size() == READS_AT_A_TIME || headBytes > MOST_BYTES_IN_MEMORY / share.stores()) {
                 unread = place;
                 return false;
             }

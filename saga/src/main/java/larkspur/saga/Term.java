@@ -13,6 +13,7 @@ final class Term implements Store.Leader {
     private static final int MOST_ROUNDS = 8;
 
     private final Store store;
+    private final Backpressure backpressure;
     private final List<Reign> reigns = new ArrayList<>();
     private final Scratch scratch = new Scratch();
     private boolean sealRequested;
@@ -20,11 +21,17 @@ final class Term implements Store.Leader {
     private boolean relaying;
 
     Term(Store store) {
+        this.backpressure = new Backpressure(
+                store, () -> reigns.isEmpty() ? 1 : reigns.getFirst().share().stores());
         this.store = store;
     }
 
     Store store() {
         return store;
+    }
+
+    Backpressure backpressure() {
+        return backpressure;
     }
 
     Scratch scratch() {

@@ -24,6 +24,9 @@ public final class GroupLog {
     private static final byte RESET = 3;
     private static final byte HEAD = 4;
 
+    /** A replica that is slow to apply reads older entries back from the file. In a sale this is many seconds of one group's. */
+    private static final int MOST_BYTES_IN_HEAP = 2 << 20;
+
     /** Where an entry is on disk, and its bytes for as long as they are likely to be wanted. */
     private static final class Handle {
         final int term;
@@ -54,6 +57,7 @@ public final class GroupLog {
     private long knownCommitted;
     private long syncedIndex;
     private long releasedIndex;
+    private long bytesInHeap;
     private long checkpointIndex;
     private boolean unsynced;
 
@@ -122,6 +126,7 @@ public final class GroupLog {
         Segment segment = shared.current();
         Handle handle = new Handle(entry.term(), segment, segment.end(), frame, bytes.size());
         handle.bytes = bytes;
+        bytesInHeap += bytes.size();
         add(entry.index(), handle, commitIndex);
     }
 
@@ -144,11 +149,20 @@ public final class GroupLog {
         return UnsafeByteOperations.unsafeWrap(bytes);
     }
 
-    /** Lets go of the bytes of the synced entries up to this one. They can still be read, from the file. */
+    /** Lets go of the bytes of the synced entries up to this one, and of later ones if they are large. All can still be read. */
     public void release(long index) {
-        long last = Math.min(index, syncedIndex);
-        for (releasedIndex = Math.max(releasedIndex, base.index()); releasedIndex < last; releasedIndex++) {
-            handle(releasedIndex + 1).bytes = null;
+        releasedIndex = Math.max(releasedIndex, base.index());
+        while (releasedIndex < syncedIndex && (releasedIndex < index || bytesInHeap > MOST_BYTES_IN_HEAP)) {
+            letGo(handle(++releasedIndex));
+        }
+    }
+
+    /** Forgets the first entry after this index that is over the size, and all that follow. The next append replaces them on disk. */
+    public void dropOversized(long after, int mostBytes) {
+        for (long index = after + 1; index <= lastIndex(); index++) {
+            if (handle(index).length > mostBytes) {
+                dropFrom(index);
+            }
         }
     }
 
@@ -248,17 +262,27 @@ public final class GroupLog {
     }
 
     private void add(long index, Handle handle, long commitIndex) {
-        while (lastIndex() >= index) {
-            entries.removeLast();
-        }
+        dropFrom(index);
         entries.add(handle);
+        knownCommitted = Math.max(knownCommitted, commitIndex);
+    }
+
+    private void dropFrom(long index) {
+        while (lastIndex() >= index) {
+            letGo(entries.removeLast());
+        }
         syncedIndex = Math.min(syncedIndex, index - 1);
         releasedIndex = Math.min(releasedIndex, index - 1);
-        knownCommitted = Math.max(knownCommitted, commitIndex);
+    }
+
+    private void letGo(Handle handle) {
+        bytesInHeap -= handle.bytes == null ? 0 : handle.length;
+        handle.bytes = null;
     }
 
     private void startAfter(Position position) {
         entries.clear();
+        bytesInHeap = 0;
         base = position;
         syncedIndex = position.index();
         releasedIndex = position.index();
@@ -267,7 +291,9 @@ public final class GroupLog {
     private void trim(long index) {
         if (index > base.index()) {
             Position newBase = positionOf(index);
-            entries.subList(0, (int) (index - base.index())).clear();
+            List<Handle> trimmed = entries.subList(0, (int) (index - base.index()));
+            trimmed.forEach(this::letGo);
+            trimmed.clear();
             base = newBase;
         }
     }

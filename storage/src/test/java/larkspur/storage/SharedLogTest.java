@@ -55,6 +55,22 @@ class SharedLogTest {
     }
 
     @Test
+    void anEntryThatIsTooLargeToSendIsDroppedAtEachStartUntilItIsReplaced() {
+        append("a", 2);
+        log.group("a").append(new Position(1, 3), text("x".repeat(101)), 2);
+        append("a", 1);
+        for (int start = 0; start < 2; start++) {
+            restart();
+            log.group("a").dropOversized(0, 100);
+            assertThat(log.group("a").last()).isEqualTo(new Position(1, 2));
+        }
+        append("a", 1);
+        restart();
+        assertThat(log.group("a").lastIndex()).isEqualTo(3);
+        assertThat(log.group("a").read(3)).isEqualTo(text("entry 3"));
+    }
+
+    @Test
     void recoversWhatWasSyncedForEachGroup() {
         log.group("a").vote(3, 2);
         append("a", 20);

@@ -167,6 +167,10 @@ public final class SimulatedNetwork {
 
         @Override
         public void send(int to, Topic topic, MessageLite message) {
+            if (message.getSerializedSize() > MOST_MESSAGE_BYTES) {
+                throw new IllegalArgumentException(
+                        "a message of " + message.getSerializedSize() + " bytes is over the limit");
+            }
             queued.computeIfAbsent(to, _ -> new ArrayList<>()).add(new Message(topic, message.toByteString()));
             flush.request();
         }

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
+import larkspur.platform.Network;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent")
 record Frame(int type, byte[] payload) {
     static final int VERSION = 1;
-    static final int MAX_PAYLOAD_BYTES = 64 << 20;
+    static final int MAX_PAYLOAD_BYTES = Network.MOST_MESSAGE_BYTES;
 
     static final int HELLO = 0xf0;
     static final int PROOF = 0xf1;
