@@ -7,12 +7,15 @@ import java.util.random.RandomGenerator;
 import larkspur.transport.BodyBytes;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JsonGenerator;
 
 /** One request as an endpoint sees it: its input, and the ways to answer it. */
 final class Call {
     private static final String JSON = "application/json";
+    /** An allowance for the stream, the exchange and the callbacks of one request. */
+    private static final int OBJECTS_BYTES = 768;
 
     private final Exchange exchange;
     private final RequestMetrics metrics;
@@ -50,6 +53,14 @@ final class Call {
 
     Headers headers() {
         return exchange.request().headers();
+    }
+
+    /** What the request holds until it is answered. Its text is there as it came, as it was gathered, and as a question. */
+    int weightBytes() {
+        HttpRequest request = exchange.request();
+        return OBJECTS_BYTES
+                + request.headers().weightBytes()
+                + 3 * (request.target().length() + request.body().length);
     }
 
     Query query() {

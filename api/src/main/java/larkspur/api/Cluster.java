@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.MemoryBudget;
 
 /** The cluster as the API sees it from one node. All calls, both ways, are on the loop, and each callback runs once. */
 public interface Cluster {
@@ -27,6 +28,9 @@ public interface Cluster {
 
     /** For how long this node has been turning new orders away, or nothing if it has room for one now. */
     Optional<Duration> overloadedFor();
+
+    /** What clients may make this node hold. */
+    MemoryBudget budget();
 
     /** Asks a node about itself; empty if it doesn't answer within a second. */
     void report(int node, Consumer<Optional<NodeReport>> callback);

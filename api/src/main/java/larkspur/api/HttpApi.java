@@ -51,7 +51,7 @@ public final class HttpApi implements HttpHandler {
         cluster.addToReports(metrics::report);
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(shards);
+        OrderEndpoints orders = new OrderEndpoints(shards, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
         NodeEndpoints fleet = new NodeEndpoints(cluster);

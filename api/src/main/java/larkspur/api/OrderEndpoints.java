@@ -11,6 +11,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.MemoryBudget;
 import larkspur.transport.Headers;
 
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
@@ -18,9 +19,11 @@ final class OrderEndpoints {
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
 
     private final Shards shards;
+    private final MemoryBudget budget;
     private final OrderJson json = new OrderJson();
 
-    OrderEndpoints(Shards shards) {
+    OrderEndpoints(Shards shards, MemoryBudget budget) {
+        this.budget = budget;
         this.shards = shards;
     }
 
@@ -84,7 +87,25 @@ final class OrderEndpoints {
     }
 
     private Runnable ask(Call call, String customer, Request.Builder request, Duration wait, Consumer<Reply> answer) {
-        return () -> shards.ask(shards.of(customer), request, wait, call::fail, answer);
+        return () -> {
+            int bytes = call.weightBytes();
+            if (!(wait.isZero() ? budget.tryHold(customer, bytes) : budget.tryHoldForLong(customer, bytes))) {
+                call.shed(Duration.ZERO);
+                return;
+            }
+            shards.ask(
+                    shards.of(customer),
+                    request,
+                    wait,
+                    problem -> {
+                        budget.release(customer, bytes);
+                        call.fail(problem);
+                    },
+                    reply -> {
+                        budget.release(customer, bytes);
+                        answer.accept(reply);
+                    });
+        };
     }
 
     private static OrderName name(Call call) {

@@ -17,6 +17,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
 
 /** Nodes and shards, three of each at first, that answer as a test tells them to, and record what they were asked. */
 final class FakeCluster implements Cluster {
@@ -42,6 +43,7 @@ final class FakeCluster implements Cluster {
     /** The most requests that such shards had at one moment. */
     int mostInFlight;
 
+    private final MemoryBudget budget = new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES);
     private final Loop loop;
     private Consumer<NodeReport.Builder> addition = _ -> {};
     private int inFlight;
@@ -123,6 +125,11 @@ final class FakeCluster implements Cluster {
     @Override
     public void addToReports(Consumer<NodeReport.Builder> part) {
         addition = part;
+    }
+
+    @Override
+    public MemoryBudget budget() {
+        return budget;
     }
 
     @Override

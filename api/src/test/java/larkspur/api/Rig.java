@@ -78,6 +78,14 @@ final class Rig {
         return send(HttpRequest.post(target, headers, body.getBytes(UTF_8)));
     }
 
+    /** Sends all at one moment, and returns the statuses once all are answered. */
+    List<Integer> statusesOf(List<HttpRequest> requests) {
+        List<HttpResponse> responses = new ArrayList<>();
+        simulation.loop().execute(() -> requests.forEach(request -> api.handle(new Recorded(request, responses))));
+        simulation.runUntil(() -> responses.size() == requests.size(), Duration.ofMinutes(1));
+        return responses.stream().map(HttpResponse::status).toList();
+    }
+
     HttpResponse send(HttpRequest request) {
         List<HttpResponse> responses = new ArrayList<>();
         simulation.loop().execute(() -> api.handle(new Recorded(request, responses)));

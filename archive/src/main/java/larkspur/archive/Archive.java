@@ -8,11 +8,15 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import larkspur.intake.PageRoom;
 import larkspur.intake.Recalled;
+import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.ReadRate;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in the archive. Use it on the loop. */
@@ -36,12 +40,16 @@ public final class Archive {
     public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
 
     private final Loop loop;
+    private final MemoryBudget budget;
+    private final ReadRate rate;
     private final Errands reads;
     private final @Nullable Reader reader;
     private final Supplier<Status> status;
 
     /** Sets to work. Without a setup it does nothing, but to say that any archived order is unavailable. */
-    public Archive(Loop loop, RandomGenerator random, Intakes intakes, Optional<Setup> given) {
+    public Archive(Loop loop, RandomGenerator random, MemoryBudget budget, Intakes intakes, Optional<Setup> given) {
+        this.budget = budget;
+        this.rate = new ReadRate(loop);
         this.loop = loop;
         reads = new Errands(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
         if (given.isEmpty()) {
@@ -86,18 +94,46 @@ public final class Archive {
             reads.complain("the cluster has an archive, and this node was started without --archive");
             then.accept(UNAVAILABLE);
         } else {
-            reader.find(shard, reply.getLookup(), found -> {
-                Reply whole = found.map(copies -> Recalled.complete(request, reply, copies))
-                        .orElse(UNAVAILABLE);
-                if (whole.hasOrder()
-                        && whole.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
-                    // Or a client that waits for a change would ask again at once, for ever.
-                    loop.schedule(
-                            Duration.ofNanos(Math.max(0, waitUntilNanos - loop.nanoTime())), () -> then.accept(whole));
-                } else {
-                    then.accept(whole);
-                }
-            });
+            recall(reader, shard, request, waitUntilNanos, reply, then);
         }
+    }
+
+    private void recall(
+            Reader from, int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
+        String customer = Recalled.customerOf(request);
+        // What the archive will return is unknown, so the most that it can is set aside.
+        int mostBytes =
+                reply.getSerializedSize() + (request.hasList() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
+        if (!rate.allows(customer) || !budget.tryHoldForLong(customer, mostBytes)) {
+            then.accept(UNAVAILABLE);
+            return;
+        }
+        from.find(shard, reply.getLookup(), found -> {
+            budget.release(customer, mostBytes);
+            Reply whole = found.filter(copies -> rate.charge(
+                            customer,
+                            copies.stream().mapToInt(Copy::getSerializedSize).sum()))
+                    .map(copies -> Recalled.complete(request, reply, copies))
+                    .orElse(UNAVAILABLE);
+            if (whole.hasOrder()
+                    && whole.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
+                answerLate(customer, whole, waitUntilNanos, then);
+            } else {
+                then.accept(whole);
+            }
+        });
+    }
+
+    /** An archived order won't change, but a client that was told so at once would ask again at once, for ever. */
+    private void answerLate(String customer, Reply whole, long atNanos, Consumer<Reply> then) {
+        int bytes = whole.getSerializedSize();
+        if (!budget.tryHoldForLong(customer, bytes)) {
+            then.accept(UNAVAILABLE);
+            return;
+        }
+        loop.schedule(Duration.ofNanos(Math.max(0, atNanos - loop.nanoTime())), () -> {
+            budget.release(customer, bytes);
+            then.accept(whole);
+        });
     }
 }

@@ -12,6 +12,7 @@ import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Place;
 import larkspur.archive.v1.Run;
+import larkspur.intake.PageRoom;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Slice;
@@ -38,11 +39,12 @@ final class Finder {
         Shelf indexes = Shelf.indexes(vault, lookup.getArchive(), shard);
         Map<Place, List<Entry>> blocks = new HashMap<>();
         List<Copy> found = new ArrayList<>();
+        // The lookup's limit counts the order beyond the page.
+        PageRoom room = new PageRoom(lookup.getLimit() - 1);
         for (Slice slice : lookup.getSlicesList()) {
-            List<Walk> walks =
-                    found.size() < lookup.getLimit() ? walks(place -> read(indexes, place), slice, lookup) : List.of();
+            List<Walk> walks = walks(place -> read(indexes, place), slice, lookup);
             Entry entry;
-            while (found.size() < lookup.getLimit() && (entry = Walk.next(walks)) != null) {
+            while ((entry = Walk.next(walks)) != null) {
                 Place place = entry.getPlace();
                 List<Entry> block = blocks.get(place);
                 if (block == null) {
@@ -55,6 +57,9 @@ final class Finder {
                         .findFirst()
                         .orElseThrow(() -> new IOException(orders.pathOf(place.getFile()) + " lacks an order"));
                 found.add(Copy.newBuilder().setKey(key).setRow(order.getRow()).build());
+                if (!room.takes(found.getLast())) {
+                    return found;
+                }
             }
         }
         return found;

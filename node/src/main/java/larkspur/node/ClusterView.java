@@ -14,6 +14,7 @@ import larkspur.directory.v1.Command;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.MemoryBudget;
 import larkspur.replication.StoreId;
 import larkspur.saga.Placement;
 import larkspur.saga.Requests;
@@ -56,6 +57,11 @@ record ClusterView(
                             case OVERLOADED -> Undecided.OVERLOADED;
                             case UNAVAILABLE -> Undecided.UNAVAILABLE;
                         }));
+    }
+
+    @Override
+    public MemoryBudget budget() {
+        return intake.budget();
     }
 
     @Override

@@ -107,7 +107,7 @@ public record Node(
                 world, Topic.DISK_FILLING, settings.shards(), placement::nodesOfShard, strain.diskFilling());
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
-        Archive archive = new Archive(world.loop(), world.random(), intakes, archiveSetup);
+        Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
         Feed feed = new Feed(world.loop(), intakes, feedSetup.sink());
         Reports reports =
                 new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate), feed::trouble);

@@ -24,6 +24,7 @@ import larkspur.directory.v1.Seat;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.LetterCounts;
 import larkspur.pages.Pages;
+import larkspur.platform.MemoryBudget;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
@@ -121,7 +122,14 @@ final class NodeProcess {
         MapFile.save(folder.disk(), map);
         Node node = Node.start(
                 settings,
-                new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),
+                new Surroundings(
+                        settings.id(),
+                        loop,
+                        loop.ticker(),
+                        network,
+                        InstantSource.system(),
+                        random,
+                        new MemoryBudget(Runtime.getRuntime().maxMemory())),
                 stores,
                 folder.disk(),
                 clients(loop, security.providers(), settings.cluster().paymentUrls()),
@@ -157,6 +165,7 @@ final class NodeProcess {
                                 InstantSource.system(),
                                 random,
                                 registry))));
+        server.countIn(node.cluster().budget());
         return new Running(node, server);
     }
 

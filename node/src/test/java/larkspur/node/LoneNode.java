@@ -81,6 +81,17 @@ final class LoneNode {
         return ((Cluster.Answered) outcomes.getFirst()).reply();
     }
 
+    /** Asks all at one moment, and returns the list that their outcomes are added to as they come. */
+    List<Cluster.Outcome> askAtOnce(List<Request> requests, Duration wait) {
+        List<Cluster.Outcome> outcomes = new ArrayList<>();
+        requests.forEach(request -> cluster.ask(0, request, wait, outcomes::add));
+        return outcomes;
+    }
+
+    long heldBytes() {
+        return cluster.budget().heldBytes();
+    }
+
     List<String> rows() {
         List<String> rows = new ArrayList<>();
         for (String service : SERVICES) {

@@ -13,6 +13,14 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
     /** Whether it brings new work, and so is the first to be turned away when a node is overloaded. */
     boolean isSheddable(Q request);
 
+    /**
+     * The customer whose share of the node a read counts against, or "" for a request that has none. A request that has one must
+     * be repeatable, since it may be refused after it has been answered.
+     */
+    default String readerOf(Q request) {
+        return "";
+    }
+
     Parser<Q> requests();
 
     Parser<R> replies();

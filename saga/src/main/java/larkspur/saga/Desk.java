@@ -2,9 +2,13 @@ package larkspur.saga;
 
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.ReadRate;
 import larkspur.replication.StoreId;
 import larkspur.rules.Answerer;
 import larkspur.saga.v1.Question;
@@ -17,7 +21,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Desk<Q extends MessageLite, R extends MessageLite> {
 
+    /** An allowance for the question, the watch and the timer of a request that waits for a change. */
+    private static final int WAIT_BYTES = 768;
+
     private final Loop loop;
+    private final MemoryBudget budget;
+    private final ReadRate rate;
+    /** Those with a large reply that is not confirmed, oldest first. A deposed store never calls back, so they are looked at. */
+    private final Queue<Visit> holding = new ArrayDeque<>();
+
     private final Answerer<Q, R> service;
     private final Function<StoreId, @Nullable Reign> reigns;
     private final Admission admission;
@@ -25,12 +37,17 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
 
     Desk(Surroundings world, Answerer<Q, R> service, Function<StoreId, @Nullable Reign> reigns, Admission admission) {
         this.loop = world.loop();
+        this.budget = world.budget();
+        this.rate = new ReadRate(loop);
         this.service = service;
         this.reigns = reigns;
         this.admission = admission;
     }
 
     void serve(StoreId store, Q request, long waitNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
+        while (!holding.isEmpty() && holding.element().isOver()) {
+            holding.remove().release();
+        }
         Reign reign = reigns.apply(store);
         if (reign == null) {
             onTrouble.accept(Trouble.NOT_LEADER);
@@ -64,11 +81,14 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         private final long waitUntilNanos;
         private final Consumer<R> onReply;
         private final Consumer<Trouble> onTrouble;
+        private final String reader;
         private Loop.@Nullable Timer timer;
+        private int heldBytes;
 
         Visit(Reign reign, Q request, long waitUntilNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
             this.reign = reign;
             this.request = request;
+            this.reader = service.readerOf(request);
             this.waitUntilNanos = waitUntilNanos;
             this.onReply = onReply;
             this.onTrouble = onTrouble;
@@ -79,8 +99,14 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
             if (timer != null) {
                 timer.cancel();
                 waitingCount--;
+                release();
             }
-            if (reign.isCurrent() && reign.attempt(this::answer) != null) {
+            if (!reign.isCurrent()) {
+                return;
+            }
+            if (!reader.isEmpty() && !rate.allows(reader)) {
+                onTrouble.accept(Trouble.OVERLOADED);
+            } else if (reign.attempt(this::answer) != null) {
                 onTrouble.accept(Trouble.FAILED);
             }
         }
@@ -88,13 +114,46 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         private void answer(Effects tx) {
             R reply = service.answer(tx, request);
             long waitNanos = tx.awaited().isEmpty() ? 0 : waitUntilNanos - loop.nanoTime();
-            if (waitNanos > 0) {
+            if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(reply.getSerializedSize()))) {
+                onTrouble.accept(Trouble.OVERLOADED);
+            } else if (waitNanos > 0) {
                 waitingCount++;
                 timer = loop.schedule(
                         Duration.ofNanos(waitNanos), reign.watchers().watch(tx.awaited(), this)::fire);
             } else {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
-                reign.store().whenConfirmed(() -> onReply.accept(reply));
+                reign.store().whenConfirmed(() -> {
+                    release();
+                    onReply.accept(reply);
+                });
+            }
+        }
+
+        private boolean holdWait() {
+            heldBytes = budget.tryHoldForLong(reader, WAIT_BYTES) ? WAIT_BYTES : 0;
+            return heldBytes > 0;
+        }
+
+        /** Small replies are bounded by the requests for them, which were charged where they came in. */
+        private boolean holdReply(int bytes) {
+            if (bytes <= ReadRate.SMALL_BYTES) {
+                return true;
+            }
+            if (!rate.charge(reader, bytes) || !budget.tryHold(reader, bytes)) {
+                return false;
+            }
+            heldBytes = bytes;
+            return holding.add(this);
+        }
+
+        boolean isOver() {
+            return heldBytes == 0 || !reign.isCurrent();
+        }
+
+        void release() {
+            if (heldBytes > 0) {
+                budget.release(reader, heldBytes);
+                heldBytes = 0;
             }
         }
     }

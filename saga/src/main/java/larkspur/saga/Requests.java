@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
 import larkspur.rules.Answerer;
@@ -101,6 +102,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
      */
     public Optional<Duration> overloadedFor() {
         return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
+    }
+
+    public MemoryBudget budget() {
+        return world.budget();
     }
 
     /** The node is about to stop. Requests that wait for a change get the answer of this moment, and so do later ones. */

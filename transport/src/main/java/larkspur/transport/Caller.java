@@ -93,6 +93,11 @@ final class Caller extends ByteToMessageDecoder {
         }
     }
 
+    /** Whether a whole second has passed without a request. */
+    boolean isQuiet() {
+        return server.seconds() - activeSecond > 1;
+    }
+
     void noteActivity() {
         activeSecond = server.seconds();
     }

@@ -94,7 +94,7 @@ public final class Headers {
     }
 
     /** About how much of the heap the fields take. */
-    int weightBytes() {
+    public int weightBytes() {
         int weight = 0;
         for (AsciiString text : namesAndValues) {
             weight += TEXT_OVERHEAD_BYTES + text.length();

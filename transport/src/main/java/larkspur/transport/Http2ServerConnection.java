@@ -23,12 +23,16 @@ import org.jspecify.annotations.Nullable;
 /** A server's side of HTTP/2. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Http2ServerConnection extends Http2Endpoint implements Caller.Protocol {
+    /** A repeated request packs into a dozen bytes, so the limit on a turn's bytes would let in enough to stall the loop. */
+    private static final int REQUESTS_IN_A_TURN = 1000;
+
     private final Caller caller;
     private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
     /** Those whose request has not ended. */
     private final Chain<StreamExchange> reading = new Chain<>();
 
     private @Nullable HttpRequest upgradeRequest;
+    private int requestsInTurn;
 
     /** The request that asked for an upgrade, if one did, is handled once the client's settings have come. */
     Http2ServerConnection(Caller caller, @Nullable HttpRequest upgradeRequest) {
@@ -42,6 +46,18 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
     public void channelWritabilityChanged(ChannelHandlerContext ctx) throws Exception {
         ctx.channel().config().setAutoRead(ctx.channel().isWritable());
         super.channelWritabilityChanged(ctx);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext ctx) throws Exception {
+        requestsInTurn = 0;
+        super.channelReadComplete(ctx);
+    }
+
+    /** The buffer in hand is still decoded. The next is read after other connections and timers have had their turn. */
+    private void endTurn() {
+        caller.channel.config().setAutoRead(false);
+        caller.server.loop.execute(() -> caller.channel.config().setAutoRead(caller.channel.isWritable()));
     }
 
     @Override
@@ -123,6 +139,9 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         }
 
         private StreamExchange begin(Http2Stream stream, Http2Headers head, boolean last) {
+            if (++requestsInTurn == REQUESTS_IN_A_TURN) {
+                endTurn();
+            }
             CharSequence method = head.method();
             CharSequence path = head.path();
             StreamExchange exchange =

@@ -9,9 +9,11 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Date;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
+import java.util.function.LongConsumer;
+import larkspur.platform.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +25,9 @@ public final class HttpServer implements AutoCloseable {
     public static final int NEEDS_TLS = 426;
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
-    private static final int MAX_CONNECTIONS = 20_000;
+    /** How many connections a full server looks at for an idle one, so that a flood of new ones stays cheap. */
+    private static final int EVICTION_TRIES = 16;
+
     private static final long MAX_HELD_BYTES = 128 << 20;
     /** For requests that were on their way when their caller was told to go. */
     private static final Duration NOTICE = Duration.ofMillis(250);
@@ -36,10 +40,12 @@ public final class HttpServer implements AutoCloseable {
     final @Nullable Identity identity;
 
     private final Duration second;
-    private final Set<Caller> callers = new HashSet<>();
+    private final SequencedSet<Caller> callers = new LinkedHashSet<>();
+    private final int maxConnections = Descriptors.forCallers();
     private final Channel listener;
     private long seconds;
     private long heldBytes;
+    private LongConsumer onHeld = _ -> {};
     private AsciiString date = AsciiString.EMPTY_STRING;
     private boolean draining;
 
@@ -81,6 +87,12 @@ public final class HttpServer implements AutoCloseable {
 
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Counts half-read requests and unsent answers in the budget from now on. Call it on the loop. */
+    public void countIn(MemoryBudget budget) {
+        budget.count(heldBytes);
+        onHeld = budget::count;
     }
 
     /** Stops listening and closes every connection. Call it from any thread, before closing the loop. */
@@ -131,6 +143,7 @@ public final class HttpServer implements AutoCloseable {
     /** Accounts for requests that are half read and answers that are unsent. Past the limit the largest holder loses. */
     void hold(long bytes) {
         heldBytes += bytes;
+        onHeld.accept(bytes);
         if (bytes > 0 && heldBytes > MAX_HELD_BYTES) {
             Caller largest = Collections.max(callers, Comparator.comparingLong(Caller::heldBytes));
             LOG.warn("Closing {}, which ties up {} bytes", largest.channel.remoteAddress(), largest.heldBytes());
@@ -139,7 +152,7 @@ public final class HttpServer implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (callers.size() >= MAX_CONNECTIONS) {
+        if (callers.size() >= maxConnections && !closeOneIdle()) {
             channel.close();
             return;
         }
@@ -147,12 +160,27 @@ public final class HttpServer implements AutoCloseable {
         callers.add(caller);
         channel.closeFuture().addListener(_ -> {
             callers.remove(caller);
-            heldBytes -= caller.heldBytes();
+            hold(-caller.heldBytes());
         });
         channel.pipeline().addLast(caller);
         if (identity != null) {
             Tls.acceptIfOffered(identity.forCallers, channel);
         }
+    }
+
+    /** Connections that are only kept open must not shut others out. */
+    private boolean closeOneIdle() {
+        for (int i = 0; i < EVICTION_TRIES; i++) {
+            Caller caller = callers.getFirst();
+            callers.addLast(caller);
+            if (caller.isQuiet()) {
+                caller.closeIfIdle();
+                if (!caller.channel.isOpen()) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private void sweep() {

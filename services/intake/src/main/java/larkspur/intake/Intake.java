@@ -175,6 +175,11 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
+    public String readerOf(Request request) {
+        return Storefront.readerOf(request);
+    }
+
+    @Override
     public Parser<Request> requests() {
         return Request.parser();
     }

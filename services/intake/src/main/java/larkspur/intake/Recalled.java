@@ -18,6 +18,11 @@ import larkspur.rules.Bytes;
 public final class Recalled {
     private Recalled() {}
 
+    /** Whose share of the node a lookup counts against. Operators' actions share the name "". */
+    public static String customerOf(Request request) {
+        return request.hasPlace() ? request.getPlace().getCustomer() : Storefront.readerOf(request);
+    }
+
     /** Takes what the archive holds for the reply's lookup. */
     public static Reply complete(Request request, Reply reply, List<Copy> found) {
         if (request.hasList()) {

@@ -81,11 +81,12 @@ final class StoredOrder {
         return Optional.ofNullable(ORDERS.get(tx, ref.key())).map(row -> new StoredOrder(tx, ref, row));
     }
 
-    static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, int limit) {
+    /** Those that the page takes, and the one beyond it. */
+    static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
         List<StoredOrder> orders = new ArrayList<>();
         ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             orders.add(new StoredOrder(tx, new OrderRef(key), row));
-            return orders.size() < limit;
+            return room.takes(row.getBasket());
         });
         return orders;
     }

@@ -18,6 +18,7 @@ import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
 
@@ -84,6 +85,12 @@ final class Storefront {
         return Reply.newBuilder().setOrder(view);
     }
 
+    static String readerOf(Request request) {
+        return request.hasList()
+                ? request.getList().getCustomer()
+                : request.getRead().getOrder().getCustomer();
+    }
+
     /** The cursor is the id of the last order on the page before. */
     static Reply.Builder list(Transaction tx, ListOrders request) {
         ByteString from = ByteString.EMPTY;
@@ -95,9 +102,10 @@ final class Storefront {
             from = Bytes.next(last.get().key());
         }
         int wanted = request.getLimit() + 1;
-        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, wanted);
+        PageRoom room = new PageRoom(request.getLimit());
+        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, room);
         List<Order> orders = newest.stream().map(StoredOrder::show).toList();
-        long oldest = newest.size() == wanted ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
+        long oldest = room.hasOverflowed() ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
         if (!Shelves.reach(tx, oldest)) {
             return page(request, orders);
         }
@@ -107,13 +115,16 @@ final class Storefront {
                 .setLookup(Shelves.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
     }
 
-    /** An order beyond the limit shows that there is another page. */
+    /** An order beyond the page shows that there is another page. */
     static Reply.Builder page(ListOrders request, List<Order> newestFirst) {
-        int limit = request.getLimit();
-        OrderPage.Builder page =
-                OrderPage.newBuilder().addAllOrders(newestFirst.subList(0, Math.min(limit, newestFirst.size())));
-        if (newestFirst.size() > limit) {
-            page.setNextCursor(newestFirst.get(limit - 1).getId());
+        PageRoom room = new PageRoom(request.getLimit());
+        OrderPage.Builder page = OrderPage.newBuilder();
+        for (Order order : newestFirst) {
+            if (!room.takes(order.getBasket())) {
+                page.setNextCursor(page.getOrders(page.getOrdersCount() - 1).getId());
+                break;
+            }
+            page.addOrders(order);
         }
         return Reply.newBuilder().setOrders(page);
     }
