@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -85,6 +86,10 @@ public final class Larkspur {
     private Larkspur() {}
 
     public static void main(String[] args) {
+        // The JVM would keep a name's addresses for 30 s after it has moved. It reads these once, before its first
+        // look-up.
+        Security.setProperty("networkaddress.cache.ttl", "1");
+        Security.setProperty("networkaddress.cache.negative.ttl", "1");
         // Logback would take any other name for an appender that is missing, and log nothing.
         String format =
                 System.getenv().getOrDefault("LARKSPUR_LOG_FORMAT", "").strip().toLowerCase(Locale.ROOT);

@@ -28,6 +28,7 @@ import larkspur.platform.MemoryBudget;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.Surroundings;
+import larkspur.transport.ClientLimits;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpServer;
@@ -171,7 +172,7 @@ final class NodeProcess {
 
     private static List<HttpClient> clients(NettyLoop loop, Trust trust, List<URI> urls) {
         return urls.stream()
-                .<HttpClient>map(url -> new Http2Client(loop, url, trust))
+                .<HttpClient>map(url -> new Http2Client(loop, url, trust, ClientLimits.ofProviderRegion(urls.size())))
                 .toList();
     }
 

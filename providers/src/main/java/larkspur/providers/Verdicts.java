@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ethlo.time.ITU;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
@@ -27,6 +29,19 @@ final class Verdicts {
     private static final int MOST_BARE_BYTES = 40;
 
     private static final int MOST_REMEMBERED = 32;
+
+    /** Of a result, an operation, a key or a tracking number, all of which get stored. A key may be this long. */
+    private static final int MOST_FIELD_BYTES = 255;
+    /** Of the stored fields of a look-up's list together. An order makes a handful of calls, and this holds hundreds. */
+    private static final int MOST_LIST_BYTES = 64 << 10;
+
+    private static final class TooLarge extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TooLarge(String what, int mostBytes) {
+            super("the answer's " + what + " is larger than " + mostBytes + " bytes", null, false, false);
+        }
+    }
 
     private final Map<ByteBuffer, Answer> bare = new HashMap<>();
 
@@ -91,6 +106,7 @@ final class Verdicts {
     private static Answer verdicts(JsonParser parser) {
         expect(parser, JsonToken.START_ARRAY);
         List<Verdict> verdicts = new ArrayList<>();
+        int bytes = 0;
         while (parser.nextToken() != JsonToken.END_ARRAY) {
             Body body = body(parser);
             if (body.key == null || body.result == null) {
@@ -101,6 +117,10 @@ final class Verdicts {
                         .setKey(body.key)
                         .setOperation(Objects.requireNonNullElse(body.operation, ""))
                         .build());
+                bytes += verdicts.getLast().getSerializedSize();
+                if (bytes > MOST_LIST_BYTES) {
+                    throw new TooLarge("list of verdicts", MOST_LIST_BYTES);
+                }
             }
         }
         return new Provider.Listed(verdicts);
@@ -127,7 +147,12 @@ final class Verdicts {
         if (parser.currentToken().isStructStart()) {
             throw new StreamReadException(parser, "Expected text");
         }
-        return parser.getValueAsString();
+        String text = parser.getValueAsString();
+        // A character takes at most three bytes, so the usual short text need not be encoded.
+        if (text != null && 3 * text.length() > MOST_FIELD_BYTES && text.getBytes(UTF_8).length > MOST_FIELD_BYTES) {
+            throw new TooLarge(parser.currentName(), MOST_FIELD_BYTES);
+        }
+        return text;
     }
 
     private static Answer answer(Body body) {
@@ -152,6 +177,8 @@ final class Verdicts {
             parser.nextToken();
             Answer answer = reading.apply(parser);
             return parser.nextToken() == null ? answer : UNREADABLE;
+        } catch (TooLarge e) {
+            return new Provider.InDoubt(String.valueOf(e.getMessage()));
         } catch (JacksonException | DateTimeException e) {
             return UNREADABLE;
         }

@@ -108,6 +108,26 @@ class HttpProviderTest {
         assertThat(answers).hasSize(2).allMatch(Provider.InDoubt.class::isInstance);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"result", "tracking_number", "key", "operation"})
+    void anOversizedFieldLeavesTheCallInDoubt(String field) {
+        String verdict = "{'key':'k1','result':'booked','" + field + "':'" + "é".repeat(128) + "'}";
+        answering(response(200, verdict)).send(AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(AUTHORIZE, answers::add);
+        assertThat(answers)
+                .hasSize(2)
+                .containsOnly(new Provider.InDoubt("the answer's " + field + " is larger than 255 bytes"));
+    }
+
+    @Test
+    void anOversizedListIsNotCutShort() {
+        String verdict = "{'key':'k0','result':'declined'}";
+        answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))
+                .close(AUTHORIZE, answers::add);
+        assertThat(answers)
+                .containsExactly(new Provider.InDoubt("the answer's list of verdicts is larger than 65536 bytes"));
+    }
+
     @Test
     void closingAdoptsOnlyTheVerdictOfItsOwnKey() {
         String other = "{'key':'k0','result':'declined'}";

@@ -15,7 +15,7 @@ final class Call {
 
     /** Null for as long as no byte of the request has been written. */
     @Nullable
-    Http2ClientConnection connection;
+    ClientConnection connection;
 
     int streamId;
     /** Where the request ends among the bytes written to its connection. */
@@ -24,6 +24,9 @@ final class Call {
     /** Null until the answer begins. */
     @Nullable
     Answer answer;
+
+    /** What it counts for in a budget: its request while it waits, and later its answer. */
+    int heldBytes;
 
     private @Nullable HttpRequest request;
     private Chain.@Nullable Link<Call> waiting;

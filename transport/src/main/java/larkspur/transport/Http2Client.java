@@ -1,21 +1,20 @@
 package larkspur.transport;
 
-import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A client of one server over HTTP/2, with TLS if its URL says {@code https}. It connects when there is something to send.
+ * A client of one server, with TLS if its URL says {@code https}. It speaks HTTP/2, or HTTP/1.1 to a server that has nothing else, over
+ * a {@link ConnectionPool} that connects when there is something to send.
  *
  * <p>A request waits in a queue until the flush that sends it. Whatever fails there has not been written, which is what makes
  * {@link HttpClient.NotSent} certain, and the last look at its deadline comes just before the system call.
@@ -23,8 +22,9 @@ import org.slf4j.LoggerFactory;
 public final class Http2Client implements HttpClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Http2Client.class);
     private static final Duration WARNING_GAP = Duration.ofMinutes(1);
-    private static final int MAX_WAITING = 200_000;
-    private static final Duration RECONNECT_GAP = Duration.ofMillis(50);
+    /** The objects that make up a waiting call, besides its headers and body. */
+    private static final int CALL_OVERHEAD_BYTES = 256;
+
     private static final NotSent TIMED_OUT = new NotSent("timed out before it could be sent");
     private static final NotSent CLOSED = new NotSent("the client is closed");
 
@@ -37,15 +37,14 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     final InetSocketAddress address;
     final @Nullable SslContext tls;
 
+    final ClientLimits limits;
+    final AnswerBudget answers;
+
     private final Deadlines deadlines;
     private final Chain<Call> waiting = new Chain<>();
-    /** The current one, and those that only finish their calls. */
-    private final Set<Http2ClientConnection> connections = new HashSet<>();
-
-    private @Nullable Http2ClientConnection current;
+    private final ConnectionPool pool;
     private int waitingCount;
-    private boolean connecting;
-    private long nextConnectNanos;
+    private long waitingBytes;
     private long nextWarningNanos;
     private boolean closed;
 
@@ -55,11 +54,26 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     }
 
     public Http2Client(NettyLoop loop, URI baseUrl, Trust trust) {
-        this(loop, baseUrl, trust, Duration.ofSeconds(1), Integer.MAX_VALUE - 2);
+        this(loop, baseUrl, trust, ClientLimits.DEFAULT);
+    }
+
+    public Http2Client(NettyLoop loop, URI baseUrl, Trust trust, ClientLimits limits) {
+        this(loop, baseUrl, trust, limits, InetAddress::getAllByName, Duration.ofSeconds(1), Integer.MAX_VALUE - 2);
     }
 
     /** Tests shorten the second in which silence is counted, and run out of stream ids sooner. */
     Http2Client(NettyLoop loop, URI baseUrl, Trust trust, Duration second, int lastStreamId) {
+        this(loop, baseUrl, trust, ClientLimits.DEFAULT, InetAddress::getAllByName, second, lastStreamId);
+    }
+
+    Http2Client(
+            NettyLoop loop,
+            URI baseUrl,
+            Trust trust,
+            ClientLimits limits,
+            Addresses.Resolver resolver,
+            Duration second,
+            int lastStreamId) {
         if (!Urls.isHttp(baseUrl)) {
             throw new IllegalArgumentException("Expected a URL like http://host:port, not " + baseUrl);
         }
@@ -71,22 +85,29 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         this.second = second;
         this.lastStreamId = lastStreamId;
         this.deadlines = new Deadlines(loop, this::expire);
-        this.nextConnectNanos = loop.nanoTime();
+        this.limits = limits;
+        this.answers = new AnswerBudget(limits);
+        this.pool = new ConnectionPool(this, resolver);
         this.nextWarningNanos = loop.nanoTime();
     }
 
     @Override
     public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
-        if (closed || waitingCount >= MAX_WAITING) {
-            NotSent refusal = closed ? CLOSED : new NotSent(MAX_WAITING + " requests are waiting to be sent");
+        int bytes = CALL_OVERHEAD_BYTES + request.headers().weightBytes() + request.body().length;
+        if (closed || waitingBytes + bytes > limits.waitingBytes()) {
+            NotSent refusal = closed
+                    ? CLOSED
+                    : new NotSent("the requests waiting to be sent would exceed " + limits.waitingBytes() + " bytes");
             loop.execute(() -> callback.accept(refusal));
             return;
         }
         Call call = new Call(loop.nanoTime() + timeout.toNanos(), callback);
         call.waitIn(waiting, request);
         waitingCount++;
+        call.heldBytes = bytes;
+        waitingBytes += bytes;
         deadlines.add(call, timeout);
-        wake();
+        pool.dispatch();
     }
 
     /** Fails every open call. Call it from any thread, before closing the loop. */
@@ -94,55 +115,32 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     public void close() {
         loop.call(() -> {
             closed = true;
-            List.copyOf(connections).forEach(connection -> connection.abort("the client was closed"));
             failWaiting(CLOSED);
+            pool.abortAll("the client was closed");
             return this;
         });
     }
 
-    /** Called when there may be something to send, or room for it. */
-    void wake() {
-        if (waiting.isEmpty() || closed) {
-            return;
-        }
-        if (current != null) {
-            current.requestFlush();
-        } else if (!connecting) {
-            connecting = true;
-            loop.schedule(
-                    Duration.ofNanos(nextConnectNanos - loop.nanoTime()),
-                    () -> Sockets.connect(loop, address, this::connected, this::failedToConnect));
-        }
+    boolean isClosed() {
+        return closed;
     }
 
-    /** Called just before a connection flushes. */
-    void fill(Channel channel) {
-        while (current != null && current.isOn(channel) && !waiting.isEmpty() && current.hasRoom()) {
+    int waitingCount() {
+        return waitingCount;
+    }
+
+    /** Called just before the connection flushes. */
+    void startWaiting(PooledConnection connection) {
+        while (!waiting.isEmpty() && connection.room() > 0) {
             Call call = waiting.first();
             HttpRequest request = endWait(call);
             if (call.deadlineNanos - loop.nanoTime() > 0) {
-                current.start(call, request);
+                connection.start(call, request);
             } else {
                 call.timed.remove();
                 loop.execute(() -> finish(call, TIMED_OUT));
             }
         }
-    }
-
-    /** The connection takes no more calls. */
-    void retire(Http2ClientConnection connection) {
-        if (connection.equals(current)) {
-            current = null;
-            wake();
-        }
-    }
-
-    void lost(Http2ClientConnection connection, boolean everReady, String cause) {
-        connections.remove(connection);
-        if (!everReady) {
-            failWaiting(new NotSent("no HTTP/2 from " + authority + ": " + cause));
-        }
-        retire(connection);
     }
 
     /** To callers this is one more outage, which they wait out in silence. But it ends only when somebody mends a setting. */
@@ -155,30 +153,11 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     void finish(Call call, Result result) {
         call.timed.remove();
+        answers.release(call);
         NettyLoop.guard(() -> call.callback.accept(result));
     }
 
-    private void connected(Channel channel) {
-        endAttempt();
-        current = new Http2ClientConnection(this, channel);
-        connections.add(current);
-        current.open();
-        if (closed) {
-            close();
-        }
-    }
-
-    private void failedToConnect(String cause) {
-        endAttempt();
-        failWaiting(new NotSent("can't connect to " + authority + ": " + cause));
-    }
-
-    private void endAttempt() {
-        connecting = false;
-        nextConnectNanos = loop.nanoTime() + RECONNECT_GAP.toNanos();
-    }
-
-    private void failWaiting(NotSent failure) {
+    void failWaiting(NotSent failure) {
         List<Call> calls = new ArrayList<>();
         while (!waiting.isEmpty()) {
             calls.add(waiting.first());
@@ -189,6 +168,8 @@ public final class Http2Client implements HttpClient, AutoCloseable {
 
     private HttpRequest endWait(Call call) {
         waitingCount--;
+        waitingBytes -= call.heldBytes;
+        call.heldBytes = 0;
         return call.endWait();
     }
 

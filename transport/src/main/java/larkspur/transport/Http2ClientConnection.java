@@ -20,26 +20,29 @@ import larkspur.transport.HttpClient.NotSent;
 import larkspur.transport.HttpClient.Result;
 import org.jspecify.annotations.Nullable;
 
-/** One connection of a client. A call that has started here is in doubt until the server answers or disowns it. */
+/** HTTP/2 on one connection of a client. A call that has started here is in doubt until the server answers or disowns it. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class Http2ClientConnection extends Http2Endpoint {
-    private static final int MAX_RESPONSE_BYTES = 16 << 20;
+final class Http2ClientConnection extends Http2Endpoint implements ClientConnection {
     private static final int MAX_BLOCKED_BYTES = 256 << 10;
     private static final int PING_AFTER_SECONDS = 2;
-    private static final int DEAD_AFTER_SECONDS = 6;
     /** Well before a server or a firewall would drop the connection, perhaps under a new call. */
     private static final int CLOSE_AFTER_IDLE_SECONDS = 20;
 
     private static final InDoubt TIMED_OUT = new InDoubt("timed out");
     private static final InDoubt NO_STATUS = new InDoubt("the answer has no status");
 
+    private final PooledConnection pooled;
     private final Http2Client client;
     private final Channel channel;
     private final Outflow outflow;
     private final AsciiString authority;
     private final Http2Connection.PropertyKey callKey = connection().newKey();
-    private boolean ready;
-    private boolean retired;
+    /** Fewer than the open streams once calls have timed out without a reset. */
+    private int openCalls;
+
+    private int resets;
+    private boolean wentAway;
+    private int nextStreamId = 1;
     private int lastStreamOfServer = Integer.MAX_VALUE;
     /** Nothing has been read since connecting, or since the last call started. */
     private boolean unanswered = true;
@@ -49,12 +52,10 @@ final class Http2ClientConnection extends Http2Endpoint {
     /** Bodies in the flow controller, which the channel's writability doesn't count. */
     private int blockedBytes;
 
-    private String closeCause = "the connection closed";
-
-    Http2ClientConnection(Http2Client client, Channel channel) {
-        Outflow outflow = new Outflow(client.loop, channel, () -> client.fill(channel));
+    Http2ClientConnection(PooledConnection pooled, Channel channel, Outflow outflow) {
         super(false, outflow);
-        this.client = client;
+        this.pooled = pooled;
+        this.client = pooled.client;
         this.channel = channel;
         this.outflow = outflow;
         this.authority = Headers.encode(client.authority);
@@ -62,42 +63,46 @@ final class Http2ClientConnection extends Http2Endpoint {
     }
 
     void open() {
-        if (client.tls != null) {
-            Tls.dial(client.tls, channel, client.address);
-        }
         channel.pipeline().addLast(this);
         watch();
     }
 
-    boolean isOn(Channel other) {
-        return channel.equals(other);
+    @Override
+    public int freeStreams() {
+        return Math.max(
+                0,
+                connection().local().maxActiveStreams() - connection().local().numActiveStreams());
     }
 
-    void requestFlush() {
-        if (hasRoom()) {
-            outflow.requestFlush();
-        }
+    @Override
+    public boolean isWritable() {
+        return blockedBytes < MAX_BLOCKED_BYTES && channel.isWritable();
     }
 
-    /** Nothing starts before the server's settings, which show that it speaks HTTP/2 and how many streams it takes. */
-    boolean hasRoom() {
-        return ready
-                && blockedBytes < MAX_BLOCKED_BYTES
-                && channel.isWritable()
-                && connection().local().canOpenStream();
+    @Override
+    public boolean hasCalls() {
+        return openCalls > 0;
     }
 
-    void start(Call call, HttpRequest request) {
+    @Override
+    public void closeIdle() {
+        channel.close();
+    }
+
+    @Override
+    public void start(Call call, HttpRequest request) {
         Http2Stream stream;
         try {
-            stream = connection().local().createStream(connection().local().incrementAndGetNextStreamId(), false);
+            stream = connection().local().createStream(nextStreamId, false);
+            nextStreamId += 2;
         } catch (Http2Exception e) {
-            retire();
+            pooled.retire();
             client.finish(call, new NotSent("no stream could be opened: " + e.getMessage()));
             return;
         }
         unanswered = true;
         idleSeconds = 0;
+        openCalls++;
         call.connection = this;
         call.streamId = stream.id();
         stream.setProperty(callKey, call);
@@ -108,7 +113,7 @@ final class Http2ClientConnection extends Http2Endpoint {
         }
         call.writtenUpTo = outflow.writtenBytes();
         if (call.streamId >= client.lastStreamId) {
-            retire();
+            pooled.retire();
         }
     }
 
@@ -131,24 +136,20 @@ final class Http2ClientConnection extends Http2Endpoint {
         writeBody(call.streamId, body).addListener(_ -> {
             call.writtenUpTo = outflow.writtenBytes();
             blockedBytes -= body.length;
-            client.wake();
+            pooled.roomChanged();
         });
         if (blockedBytes >= MAX_BLOCKED_BYTES) {
             flush(context());
         }
     }
 
-    void timeOut(Call call) {
+    @Override
+    public void timeOut(Call call) {
         // Bytes can't be taken out of the middle of a connection, and these must not leave now.
         if (call.writtenUpTo > outflow.sentBytes()) {
-            abort("the server is not reading");
+            pooled.abort("the server is not reading");
         }
         end(connection().stream(call.streamId), TIMED_OUT);
-    }
-
-    void abort(String cause) {
-        closeCause = cause;
-        outflow.abort();
     }
 
     @Override
@@ -161,37 +162,22 @@ final class Http2ClientConnection extends Http2Endpoint {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext ctx) throws Exception {
         super.channelWritabilityChanged(ctx);
-        client.wake();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext ctx) throws Exception {
-        super.channelInactive(ctx);
-        client.lost(this, ready, closeCause);
+        pooled.roomChanged();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
-        TlsTrouble.of(cause).ifPresent(trouble -> {
-            closeCause = trouble;
-            client.warnOfTls(trouble);
-        });
+        pooled.noteTrouble(cause);
         super.exceptionCaught(ctx, cause);
-    }
-
-    private void retire() {
-        retired = true;
-        client.retire(this);
     }
 
     private void watch() {
         if (!channel.isOpen()) {
             return;
         }
-        boolean noCalls = connection().numActiveStreams() == 0;
-        if (noCalls && (retired || ++idleSeconds > CLOSE_AFTER_IDLE_SECONDS)) {
-            retire();
-            channel.close();
+        boolean noCalls = !hasCalls();
+        if (noCalls && ++idleSeconds > CLOSE_AFTER_IDLE_SECONDS) {
+            pooled.retire();
         } else if (unanswered || !noCalls) {
             countSilence();
         }
@@ -199,8 +185,8 @@ final class Http2ClientConnection extends Http2Endpoint {
     }
 
     private void countSilence() {
-        if (++silentSeconds > DEAD_AFTER_SECONDS) {
-            abort("the server has gone silent");
+        if (++silentSeconds > PooledConnection.DEAD_AFTER_SECONDS) {
+            pooled.wentSilent();
         } else if (silentSeconds == PING_AFTER_SECONDS) {
             encoder().writePing(context(), false, 0, context().newPromise());
         }
@@ -208,22 +194,38 @@ final class Http2ClientConnection extends Http2Endpoint {
 
     /** Gives up on a stream that is still open. */
     private void end(Http2Stream stream, Result result) {
-        Call call = stream.removeProperty(callKey);
-        reset(stream.id());
-        finish(call, result);
-    }
-
-    private void finish(@Nullable Call call, Result result) {
+        Call call = detach(stream);
+        cancel(stream);
         if (call != null) {
             client.finish(call, result);
         }
     }
 
+    /** Past the limit on resets a stream is left to end with its connection, unless some of its request could still leave. */
+    private void cancel(Http2Stream stream) {
+        if (resets < client.limits.resets() || stream.state().localSideOpen()) {
+            resets++;
+            reset(stream.id());
+        }
+        if (resets >= client.limits.resets()) {
+            pooled.retire();
+        }
+        pooled.roomChanged();
+    }
+
+    private @Nullable Call detach(Http2Stream stream) {
+        Call call = stream.removeProperty(callKey);
+        if (call != null) {
+            openCalls--;
+        }
+        return call;
+    }
+
     private final class Events extends Listener {
         @Override
         public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
-            ready = true;
-            client.wake();
+            // Nothing starts before these, which show that the server speaks HTTP/2 and how many streams it takes.
+            pooled.ready();
         }
 
         @Override
@@ -234,10 +236,14 @@ final class Http2ClientConnection extends Http2Endpoint {
             }
             if (call.answer == null || call.answer.status() < 200) {
                 int status = head.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
-                call.answer = new Call.Answer(status, Headers.copyOf(head), new Body());
+                InDoubt failure = client.answers.begin(call, status, Headers.copyOf(head));
+                if (failure != null) {
+                    end(stream, failure);
+                    return;
+                }
             }
             if (last) {
-                answered(stream, call.answer);
+                answered(stream, call);
             }
         }
 
@@ -247,32 +253,25 @@ final class Http2ClientConnection extends Http2Endpoint {
             if (call == null) {
                 return;
             }
-            Call.Answer answer = call.answer;
-            if (answer == null) {
-                end(stream, NO_STATUS);
-            } else if (answer.body().size() + data.readableBytes() > MAX_RESPONSE_BYTES) {
-                end(stream, new InDoubt("the answer is larger than " + MAX_RESPONSE_BYTES + " bytes"));
-            } else {
-                answer.body().append(data);
-                if (last) {
-                    answered(stream, answer);
-                }
+            InDoubt failure = call.answer == null ? NO_STATUS : client.answers.append(call, data);
+            if (failure != null) {
+                end(stream, failure);
+            } else if (last) {
+                answered(stream, call);
             }
         }
 
-        private void answered(Http2Stream stream, Call.Answer answer) {
-            if (answer.status() == HttpServer.NEEDS_TLS) {
-                client.warnOfTls("it speaks only TLS, so its URL must begin with https://");
+        private void answered(Http2Stream stream, Call call) {
+            Call.Answer answer = call.answer;
+            if (answer == null || answer.status() < 200) {
+                end(stream, NO_STATUS);
+                return;
             }
-            Result result = answer.status() < 200
-                    ? NO_STATUS
-                    : new HttpResponse(
-                            answer.status(), answer.headers(), answer.body().toBytes());
+            detach(stream);
             if (stream.state().localSideOpen()) {
-                end(stream, result);
-            } else {
-                finish(stream.removeProperty(callKey), result);
+                cancel(stream);
             }
+            pooled.answered(call, answer);
         }
 
         @Override
@@ -286,20 +285,27 @@ final class Http2ClientConnection extends Http2Endpoint {
         @Override
         public void onGoAwayRead(ChannelHandlerContext ctx, int lastStreamId, long code, ByteBuf debugData) {
             lastStreamOfServer = Math.min(lastStreamOfServer, lastStreamId);
-            retire();
+            if (code == Http2Error.NO_ERROR.code() && lastStreamId < Integer.MAX_VALUE && !wentAway) {
+                wentAway = true;
+                pooled.address.wentAwayAfter((lastStreamId + 1) / 2);
+            }
+            pooled.retire();
         }
 
         @Override
         public void onStreamClosed(Http2Stream stream) {
-            closed(stream, stream.id() > lastStreamOfServer, channel.isOpen() ? "the stream was closed" : closeCause);
-            client.wake();
+            closed(
+                    stream,
+                    stream.id() > lastStreamOfServer,
+                    channel.isOpen() ? "the stream was closed" : pooled.closeCause());
+            pooled.roomChanged();
         }
 
         /** RFC 9113, section 8.7: a stream that is refused, or lies past a GOAWAY, was not processed. */
         private void closed(Http2Stream stream, boolean disowned, String cause) {
-            Call call = stream.removeProperty(callKey);
+            Call call = detach(stream);
             if (call != null) {
-                finish(
+                client.finish(
                         call,
                         disowned && call.answer == null
                                 ? new NotSent("the server refused the stream")

@@ -69,24 +69,30 @@ final class Sockets {
                     failed.accept("unknown host " + address.getHostString());
                     return;
                 }
-                ChannelFuture attempt = new Bootstrap()
-                        .group(loop.thread())
-                        .channel(NioSocketChannel.class)
-                        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
-                        // Closing discards what the kernel still holds, which could otherwise arrive minutes later.
-                        .option(ChannelOption.SO_LINGER, 0)
-                        .option(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
-                        .handler(onRegistered(_ -> {}))
-                        .connect(resolved);
-                attempt.addListener(_ -> NettyLoop.guard(() -> {
-                    if (attempt.isSuccess()) {
-                        connected.accept(attempt.channel());
-                    } else {
-                        failed.accept(String.valueOf(attempt.cause().getMessage()));
-                    }
-                }));
+                connectTo(loop, resolved, connected, failed);
             });
         });
+    }
+
+    /** Call it on the loop. */
+    static void connectTo(
+            NettyLoop loop, InetSocketAddress resolved, Consumer<Channel> connected, Consumer<String> failed) {
+        ChannelFuture attempt = new Bootstrap()
+                .group(loop.thread())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, (int) CONNECT_TIMEOUT.toMillis())
+                // Closing discards what the kernel still holds, which could otherwise arrive minutes later.
+                .option(ChannelOption.SO_LINGER, 0)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
+                .handler(onRegistered(_ -> {}))
+                .connect(resolved);
+        attempt.addListener(_ -> NettyLoop.guard(() -> {
+            if (attempt.isSuccess()) {
+                connected.accept(attempt.channel());
+            } else {
+                failed.accept(String.valueOf(attempt.cause().getMessage()));
+            }
+        }));
     }
 
     /** Netty's own buffers shrink after two small reads, and the next large packet then takes two system calls and a copy. */

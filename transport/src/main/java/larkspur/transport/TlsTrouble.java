@@ -48,7 +48,8 @@ public final class TlsTrouble {
                 case SSLException _
                 when text.matches(".*Received fatal alert: .*(certificate|unknown_ca).*") ->
                     "it does not accept this side's certificate, which may be another CA's or have expired";
-                case SSLException _ when text.contains("no_application_protocol") -> "it does not offer HTTP/2";
+                case SSLException _
+                when text.contains("no_application_protocol") -> "it offers neither HTTP/2 nor HTTP/1.1";
                 case Throwable _ -> "";
             };
             if (!known.isEmpty()) {

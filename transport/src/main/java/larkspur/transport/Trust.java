@@ -34,7 +34,7 @@ public final class Trust {
         }
         var pem = new ByteArrayInputStream(Tls.read(ca));
         try {
-            return new Trust(Tls.build(Tls.offering(Tls.client().trustManager(pem), "h2")));
+            return new Trust(Tls.build(Tls.offering(Tls.client().trustManager(pem), "h2", "http/1.1")));
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(ca + " holds no valid certificates", e);
         }
@@ -59,7 +59,7 @@ public final class Trust {
 
     synchronized SslContext context() {
         if (context == null) {
-            context = Tls.build(Tls.offering(Tls.client(), "h2"));
+            context = Tls.build(Tls.offering(Tls.client(), "h2", "http/1.1"));
         }
         return context;
     }

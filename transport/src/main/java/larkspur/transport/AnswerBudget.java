@@ -1,0 +1,58 @@
+package larkspur.transport;
+
+import io.netty.buffer.ByteBuf;
+import java.util.Objects;
+import larkspur.transport.HttpClient.InDoubt;
+import org.jspecify.annotations.Nullable;
+
+/** Collects a client's answers within its limits. A method that returns a failure has kept nothing, and the call must end with it. */
+final class AnswerBudget {
+    /** Larger answers share half of the budget, so that they can't crowd out the ordinary ones. */
+    private static final int ORDINARY_BYTES = 4 << 10;
+
+    private final ClientLimits limits;
+    private long readingBytes;
+
+    AnswerBudget(ClientLimits limits) {
+        this.limits = limits;
+    }
+
+    /** Replaces an interim answer, if there was one. */
+    @Nullable
+    InDoubt begin(Call call, int status, Headers headers) {
+        release(call);
+        InDoubt failure = take(call, headers.weightBytes());
+        if (failure == null) {
+            call.answer = new Call.Answer(status, headers, new Body());
+        }
+        return failure;
+    }
+
+    @Nullable
+    InDoubt append(Call call, ByteBuf piece) {
+        Body body = Objects.requireNonNull(call.answer).body();
+        if (body.size() + piece.readableBytes() > limits.answerBytes()) {
+            return new InDoubt("the answer is larger than " + limits.answerBytes() + " bytes");
+        }
+        InDoubt failure = take(call, piece.readableBytes());
+        if (failure == null) {
+            body.append(piece);
+        }
+        return failure;
+    }
+
+    void release(Call call) {
+        readingBytes -= call.heldBytes;
+        call.heldBytes = 0;
+    }
+
+    private @Nullable InDoubt take(Call call, int bytes) {
+        long most = call.heldBytes + bytes > ORDINARY_BYTES ? limits.readingBytes() / 2 : limits.readingBytes();
+        if (readingBytes + bytes > most) {
+            return new InDoubt("the answers being read are larger than " + most + " bytes together");
+        }
+        readingBytes += bytes;
+        call.heldBytes += bytes;
+        return null;
+    }
+}
