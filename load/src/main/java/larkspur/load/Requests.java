@@ -65,7 +65,7 @@ public final class Requests {
         }
     }
 
-    private static byte[] body(Place place) {
+    static byte[] body(Place place) {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
         try (JsonGenerator out = JsonMapper.shared().createGenerator(bytes)) {
             out.writeStartObject().writeArrayPropertyStart("lines");

@@ -97,6 +97,10 @@ final class Visits {
         String tokenPrefix = "tok";
         for (Workload.Mark mark : who.marks()) {
             tokenPrefix = mark.tokenPrefix().isEmpty() ? tokenPrefix : mark.tokenPrefix();
+            if (mark.basketBytes() > 0) {
+                contents.clearLines();
+                LargeBaskets.skus(mark.basketBytes(), random).forEach(sku -> contents.addLines(line(sku, 1)));
+            }
             if (!mark.skuPrefix().isEmpty()) {
                 contents.setLines(contents.getLinesCount() - 1, line(mark.skuPrefix() + random.nextInt(1_000), 1));
             }

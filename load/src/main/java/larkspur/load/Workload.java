@@ -35,7 +35,7 @@ record Workload(
     record Reads(int perOrder, double listShare, double otherNodeShare) {}
 
     /** Singles out a share of the orders, or the one with a number, counted from 1. What is empty or 0 is not used. */
-    record Mark(double share, int order, String tokenPrefix, String skuPrefix, String customer) {}
+    record Mark(double share, int order, String tokenPrefix, String skuPrefix, String customer, int basketBytes) {}
 
     record Step(Duration at, Action action) {}
 

@@ -213,21 +213,23 @@ final class WorkloadFile {
     }
 
     private static Mark mark(Field field) {
-        field.only("share", "order", "token_prefix", "sku_prefix", "customer");
+        field.only("share", "order", "token_prefix", "sku_prefix", "customer", "basket_bytes");
         boolean single = field.get("order").present();
         if (single == field.get("share").present()) {
             throw field.refusal("must have either share or order");
         }
-        if (Stream.of("token_prefix", "sku_prefix", "customer")
+        if (Stream.of("token_prefix", "sku_prefix", "customer", "basket_bytes")
                 .noneMatch(name -> field.get(name).present())) {
-            throw field.refusal("must have token_prefix, sku_prefix or customer");
+            throw field.refusal("must have token_prefix, sku_prefix, customer or basket_bytes");
         }
+        Field bytes = field.get("basket_bytes");
         return new Mark(
                 single ? 0 : field.get("share").share(),
                 single ? field.get("order").whole(1, Integer.MAX_VALUE) : 0,
                 field.get("token_prefix").word(32),
                 field.get("sku_prefix").word(32),
-                field.get("customer").word(64));
+                field.get("customer").word(64),
+                bytes.present() ? bytes.whole(LargeBaskets.LEAST_BYTES, LargeBaskets.MOST_BYTES) : 0);
     }
 
     private static Duration time(Field field, Duration duration) {

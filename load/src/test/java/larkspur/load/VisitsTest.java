@@ -15,6 +15,8 @@ import larkspur.load.v1.Contents;
 import larkspur.platform.Buckets;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The built-in workloads against the figures that define them. */
 class VisitsTest {
@@ -170,6 +172,20 @@ class VisitsTest {
                 .filter(name -> name.startsWith(prefix))
                 .map(name -> Integer.valueOf(name.substring(prefix.length())))
                 .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 30_000, 64_000})
+    void aLargeBasketHasItsSizeWithinTheLimitsOfAnOrder(int bytes, @TempDir Path dir) throws IOException {
+        Path file = Files.writeString(
+                dir.resolve("large.json"), "{\"marks\": [{\"share\": 1, \"basket_bytes\": " + bytes + "}]}");
+
+        for (Visit visit : draw(visits(file.toString(), 1), 20)) {
+            assertThat(Requests.body(visit.place()).length).isBetween(bytes - 200, bytes + 500);
+            assertThat(lines(visit))
+                    .hasSizeBetween(1, 100)
+                    .allMatch(line -> line.getSku().length() <= 255);
+        }
     }
 
     private static List<String> keys(List<Visit> visits) {
