@@ -16,6 +16,9 @@ final class Backpressure {
     /** An entry of this size takes a slow node some tens of milliseconds to write, send and apply. */
     private static final long MOST_FOR_ONE_GROUP = 2 << 20;
 
+    /** This many of the largest orders are written in a few commits, so a burst of them waits and is not refused. */
+    private static final int BACKED_UP = 64;
+
     private final Store store;
     private final IntSupplier groupsLed;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
@@ -28,6 +31,11 @@ final class Backpressure {
     /** Whether work that could as well be done later may be done now. */
     boolean hasRoom() {
         return waiting.isEmpty() && isUnderLimit();
+    }
+
+    /** Whether so much waits that new work had better be turned away. */
+    boolean isBackedUp() {
+        return waiting.size() >= BACKED_UP;
     }
 
     /** Runs the task now, or after enough has committed. It is dropped if the term ends first. */

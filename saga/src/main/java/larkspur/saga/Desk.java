@@ -54,7 +54,8 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         } else if (!admits(reign, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
             onTrouble.accept(Trouble.OVERLOADED);
         } else {
-            new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble).run();
+            // Even a read may write, and its reply would wait for the same commits anyway.
+            reign.backpressure().whenRoom(new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble));
         }
     }
 
@@ -68,7 +69,7 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         if (!service.isSheddable(request)) {
             return true;
         }
-        boolean room = reign.backpressure().hasRoom() && admission.hasRoom();
+        boolean room = !reign.backpressure().isBackedUp() && admission.hasRoom();
         if (room) {
             admission.take();
         }

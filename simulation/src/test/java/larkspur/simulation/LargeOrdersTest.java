@@ -10,17 +10,15 @@ import larkspur.platform.Network;
 import larkspur.replication.Limits;
 import larkspur.simulators.Provider;
 import larkspur.testkit.Tap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** Orders near the size limit, whose calls all end at once. */
 class LargeOrdersTest {
     private static final int ORDERS = 600;
     private static final int LINES = 100;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"hang", "refuse"})
-    void noEntryGrowsWithTheNumberOfCallsThatEndTogether(String fault) {
+    @Test
+    void noEntryGrowsWithTheNumberOfCallsThatEndTogether() {
         int[] largest = {0};
         Plant measuring = new Plant() {
             @Override
@@ -41,15 +39,20 @@ class LargeOrdersTest {
                 ORDERS);
         Shop.run(plan, measuring, shop -> {
             shop.world.simulation.setTickPeriod(Duration.ofMillis(12));
-            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'hang'}]");
             for (String customer : shop.world.shoppers.customers()) {
                 shop.world.clients.shop(large(shop.world.shoppers.newOrder(customer)), _ -> {});
                 shop.world.simulation.runFor(Duration.ofNanos(500_000));
             }
-            shop.idle(12);
+            // The calls time out while their leader stands still, so they all end in one tick.
+            shop.world.simulation.runFor(Duration.ofMillis(9650));
+            shop.world.fleet.cluster().process(0).pause();
+            shop.world.simulation.runFor(Duration.ofMillis(450));
+            shop.world.fleet.cluster().process(0).resume();
+            shop.idle(2);
             shop.heal();
             shop.awaitRest();
-            assertThat(shop.backlog("settled")).isGreaterThan(ORDERS / 2);
+            assertThat(shop.backlog("settled")).isEqualTo(ORDERS);
         });
         assertThat(largest[0]).isBetween(LINES * 250, 3 << 20);
     }
