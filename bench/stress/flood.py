@@ -117,11 +117,15 @@ class Flood:
             case "text":
                 return self.post(f"Content-Length: {BODY_LIMIT}") + b'{"currency":"'.ljust(BODY_LIMIT - 2, b"x") + b'"}'
 
+    async def count_status(self, reader):
+        status = (await reader.readuntil(b"\r\n")).split()[1].decode()
+        self.counts[status] += 1
+
     async def oversized(self, connections):
         async def talk(reader, writer):
             writer.write(self.bad_request())
             self.counts["sent"] += 1
-            self.counts[(await reader.readuntil(b"\r\n")).split()[1].decode()] += 1
+            await self.count_status(reader)
 
         await self.repeat(connections, talk, every_s=0.2)
 
@@ -129,9 +133,11 @@ class Flood:
         async def talk(reader, writer):
             writer.write(self.post(f"Content-Length: {BODY_LIMIT}") + b" " * self.random.randrange(50_000, 65_000))
             self.counts["sent"] += 1
-            while time.monotonic() < self.until and not reader.at_eof() and not writer.is_closing():
-                writer.write(b" ")
-                await asyncio.sleep(1)
+            while time.monotonic() < self.until:
+                try:
+                    return await asyncio.wait_for(self.count_status(reader), 1)
+                except TimeoutError:
+                    writer.write(b" ")
 
         await self.repeat(connections, talk, every_s=2)
 
