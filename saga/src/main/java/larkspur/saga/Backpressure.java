@@ -16,14 +16,17 @@ final class Backpressure {
     /** An entry of this size takes a slow node some tens of milliseconds to write, send and apply. */
     private static final long MOST_FOR_ONE_GROUP = 2 << 20;
 
-    /** This many of the largest orders are written in a few commits, so a burst of them waits and is not refused. */
-    private static final int BACKED_UP = 64;
+    /** About what a shard gets in the three seconds that a request may wait. */
+    private static final int BACKED_UP = 4096;
 
     private final Store store;
     private final IntSupplier groupsLed;
+    private final int shares;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
 
-    Backpressure(Store store, IntSupplier groupsLed) {
+    /** @param shares how many times the limit this kind of work may fill, so that it goes on while lesser work waits */
+    Backpressure(Store store, IntSupplier groupsLed, int shares) {
+        this.shares = shares;
         this.store = store;
         this.groupsLed = groupsLed;
     }
@@ -62,6 +65,7 @@ final class Backpressure {
     }
 
     private boolean isUnderLimit() {
-        return store.uncommittedBytes() < Math.min(MOST_FOR_ONE_GROUP, MOST_UNCOMMITTED_BYTES / groupsLed.getAsInt());
+        return store.uncommittedBytes()
+                < shares * Math.min(MOST_FOR_ONE_GROUP, MOST_UNCOMMITTED_BYTES / groupsLed.getAsInt());
     }
 }

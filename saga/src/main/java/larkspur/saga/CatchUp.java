@@ -57,17 +57,18 @@ final class CatchUp {
         this.lastSetAt = nowNanos;
     }
 
-    void queued() {
-        joinsSincePoll++;
-        credit++;
+    /** A call counts as several if it is large. */
+    void queued(int weight) {
+        joinsSincePoll += weight;
+        credit += weight;
     }
 
     boolean allows() {
         return credit >= 1;
     }
 
-    void started() {
-        credit--;
+    void started(int weight) {
+        credit -= weight;
         ranOut |= !allows();
     }
 

@@ -55,7 +55,8 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
             onTrouble.accept(Trouble.OVERLOADED);
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
-            reign.backpressure().whenRoom(new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble));
+            reign.backpressureOn(request)
+                    .whenRoom(new Visit(reign, request, loop.nanoTime() + waitNanos, onReply, onTrouble));
         }
     }
 
@@ -69,7 +70,7 @@ final class Desk<Q extends MessageLite, R extends MessageLite> {
         if (!service.isSheddable(request)) {
             return true;
         }
-        boolean room = !reign.backpressure().isBackedUp() && admission.hasRoom();
+        boolean room = !reign.backpressureOn(request).isBackedUp() && admission.hasRoom();
         if (room) {
             admission.take();
         }

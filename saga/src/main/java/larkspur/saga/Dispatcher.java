@@ -142,7 +142,7 @@ final class Dispatcher {
         operationOf(task.getCall())
                 .retries()
                 .add(new Place(reign.elapsedMillis() + POSTPONEMENT.toMillis(), nextNumber()), task);
-        catchUp.queued();
+        catchUp.queued(weightOf(task.getCall()));
     }
 
     void answered(Call call) {
@@ -152,8 +152,8 @@ final class Dispatcher {
     }
 
     /** A task that had left its queue is back in its place. */
-    void requeued() {
-        catchUp.queued();
+    void requeued(Call call) {
+        catchUp.queued(weightOf(call));
         pollWhileWaiting();
     }
 
@@ -178,7 +178,7 @@ final class Dispatcher {
                     tx -> outlet.caller().onDelayed(tx, call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
         }
         operationOf(call).retries().add(new Place(due, nextNumber()), failed);
-        catchUp.queued();
+        catchUp.queued(weightOf(call));
     }
 
     private Operation open(String name, Lane lane) {
@@ -197,7 +197,7 @@ final class Dispatcher {
             operationOf(call)
                     .first()
                     .add(place, newTask().setCall(keyedIfNew(call)).build());
-            catchUp.queued();
+            catchUp.queued(weightOf(call));
         }
     }
 
@@ -237,7 +237,7 @@ final class Dispatcher {
                 return;
             }
             queue.take(next.getKey());
-            catchUp.started();
+            catchUp.started(weightOf(task.getCall()));
             queue.update(
                     next.getKey(),
                     flight(queue, next.getKey(), permits).start(task.toBuilder(), task.getCall().toBuilder()));
@@ -368,5 +368,9 @@ final class Dispatcher {
             return null;
         }
         return new Permits(permit, lookUp);
+    }
+
+    private static int weightOf(Call call) {
+        return 1 + call.getRequest().size() / Share.ORDINARY_BYTES;
     }
 }

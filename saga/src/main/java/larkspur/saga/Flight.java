@@ -273,7 +273,7 @@ final class Flight implements Consumer<Answer> {
 
     private void putBack(Task task) {
         queue.putBack(place, task);
-        dispatcher.requeued();
+        dispatcher.requeued(task.getCall());
     }
 
     /** The stored task, given that this flight's request did nothing. */

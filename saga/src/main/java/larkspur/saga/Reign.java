@@ -1,5 +1,6 @@
 package larkspur.saga;
 
+import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -172,6 +173,10 @@ final class Reign {
 
     Backpressure backpressure() {
         return term.backpressure();
+    }
+
+    Backpressure backpressureOn(MessageLite request) {
+        return request.getSerializedSize() <= Share.ORDINARY_BYTES ? term.onSmallRequests() : backpressure();
     }
 
     Share share() {

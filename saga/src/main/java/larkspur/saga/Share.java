@@ -5,6 +5,9 @@ final class Share {
     /** Ordinary orders meet the gate's bound on the number of calls long before this. */
     static final long MOST_BYTES_IN_FLIGHT = 16 << 20;
 
+    /** Work on this many bytes costs about as much again as work on none. An ordinary order has a tenth of it. */
+    static final int ORDINARY_BYTES = 2048;
+
     private int stores;
     private long bytesInFlight;
 

@@ -2,6 +2,7 @@ package larkspur.saga;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import larkspur.replication.Store;
 
 /**
@@ -14,6 +15,7 @@ final class Term implements Store.Leader {
 
     private final Store store;
     private final Backpressure backpressure;
+    private final Backpressure onSmallRequests;
     private final List<Reign> reigns = new ArrayList<>();
     private final Scratch scratch = new Scratch();
     private boolean sealRequested;
@@ -21,8 +23,10 @@ final class Term implements Store.Leader {
     private boolean relaying;
 
     Term(Store store) {
-        this.backpressure = new Backpressure(
-                store, () -> reigns.isEmpty() ? 1 : reigns.getFirst().share().stores());
+        IntSupplier groupsLed =
+                () -> reigns.isEmpty() ? 1 : reigns.getFirst().share().stores();
+        this.backpressure = new Backpressure(store, groupsLed, 1);
+        this.onSmallRequests = new Backpressure(store, groupsLed, 2);
         this.store = store;
     }
 
@@ -32,6 +36,11 @@ final class Term implements Store.Leader {
 
     Backpressure backpressure() {
         return backpressure;
+    }
+
+    /** Shoppers with ordinary orders don't wait behind somebody's large ones. */
+    Backpressure onSmallRequests() {
+        return onSmallRequests;
     }
 
     Scratch scratch() {

@@ -53,12 +53,12 @@ class CatchUpTest {
         CatchUp catchUp = new CatchUp(0);
         catchUp.caughtUp();
         for (long now = 0; now < 1_000_000_000; now += 5_000_000) {
-            IntStream.range(0, 25).forEach(_ -> catchUp.queued());
+            IntStream.range(0, 25).forEach(_ -> catchUp.queued(1));
             catchUp.polled(now, now + 5_000_000, now + 5_000_000, 8);
         }
         int started = 0;
         for (; catchUp.allows(); started++) {
-            catchUp.started();
+            catchUp.started(1);
         }
         assertThat(started).isGreaterThan(3000);
     }
@@ -140,11 +140,11 @@ class CatchUpTest {
 
         private int work(double seconds) {
             for (arrived += arrivals * seconds; arrived >= 1; arrived--) {
-                catchUp.queued();
+                catchUp.queued(1);
             }
             int calls = 0;
             for (; catchUp.allows(); calls++) {
-                catchUp.started();
+                catchUp.started(1);
             }
             costs.add(new Cost(now + 1_000_000_000, calls));
             double due = 0;
