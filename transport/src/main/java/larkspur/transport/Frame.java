@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 record Frame(int type, byte[] payload) {
-    static final int VERSION = 1;
+    /**
+     * Raise it whenever a node could not understand a message or a log entry of the release before. Such nodes then refuse each
+     * other at the first frame, before either has been sent anything that would halt it. Release 0.1.0 speaks version 1.
+     */
+    static final int VERSION = 2;
+
     static final int MAX_PAYLOAD_BYTES = Network.MOST_MESSAGE_BYTES;
 
     static final int HELLO = 0xf0;
@@ -72,7 +77,9 @@ record Frame(int type, byte[] payload) {
         }
         int version = in.readUnsignedByte();
         if (version != VERSION) {
-            throw new ProtocolException("it speaks protocol version " + version + ", and this node version " + VERSION);
+            throw new ProtocolException(
+                    "it runs %s release (protocol version %d, and this node version %d). The two can't work together: stop all nodes, and upgrade them together"
+                            .formatted(version < VERSION ? "an earlier" : "a later", version, VERSION));
         }
         int type = in.readUnsignedByte();
         long size = in.readUnsignedInt();

@@ -218,15 +218,32 @@ class PeerNetworkTest {
         assertRefused(frame, "wrong checksum");
         frame[3] = 1;
         assertRefused(frame, "a frame of over 65536 bytes");
-        frame[1] = 2;
-        assertRefused(frame, "it speaks protocol version 2, and this node version 1");
+        frame[1] = 3;
+        assertRefused(frame, "it runs a later release (protocol version 3, and this node version 2)");
         assertThat(heard).isEmpty();
+    }
+
+    @Test
+    void refusesANodeOfTheEarlierReleaseByNameAndShowsItAVersionThatItRefusesToo() throws IOException {
+        try (ServerSocket earlier = Rig.listen()) {
+            addresses = List.of(addresses.getFirst(), address(earlier));
+            send(start(0), 1, "an entry that it could not apply");
+            try (Socket socket = earlier.accept()) {
+                assertThat(socket.getInputStream().readNBytes(2)).containsExactly('L', 2);
+                byte[] hello =
+                        Frame.encode(Frame.HELLO, new Credentials(1, NOON, "three nodes", null, "secret").newHello());
+                hello[1] = 1;
+                socket.getOutputStream().write(hello);
+                awaitLog("Refused node 1: it runs an earlier release (protocol version 1, and this node version 2)."
+                        + " The two can't work together: stop all nodes, and upgrade them together");
+            }
+        }
     }
 
     @Test
     void keepsItsWireFormat() {
         assertThat(HexFormat.of().formatHex(Frame.encode(Topic.SAGA.number, StringValue.of("hi"))))
-                .isEqualTo("4c010200000004" + "37e01517" + "0a026869");
+                .isEqualTo("4c020200000004" + "37e01517" + "0a026869");
     }
 
     private void assertRefused(byte[] bytes, String why) throws IOException {
