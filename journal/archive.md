@@ -60,7 +60,7 @@ was handed to one of 32 cold threads to find that out. The loop now answers thos
 | Warm-up | µs an order, without and with | More by |
 |---|---|---|
 | 50 s | 473, 565; 500, 563; 575, 619 | 19, 13, 8% |
-| 90 s | [In the manual](../docs/archive.md#measurements) | |
+| 90 s | [Below](#the-runs-of-release-010) | |
 
 In the third pair `perf` put nearly half of the difference in the compiler, and a seventh in `Gaps`: once the table of orders has deletes, each list notes a range
 that it found empty, and each write searches those. That is still so. The compiler is still busier after 90 s, by 26 µs an order, so the longer warm-up does not explain
@@ -76,3 +76,28 @@ HTTP client keeps five idle connections for 32 readers, and can lose a refusal's
 
 The first run of `bench/small-disks 64 600 720`, on three cores, settled 410,076 orders and refused 10,674 as `storage_full`. Its 722 MiB of rows took 295 in the archive,
 which is the ratio that the manual uses. After rows moved into slabs it was run again, beside a whole CI run, and refused 29,201. Why it refused more was not looked into.
+
+## The runs of release 0.1.0
+
+Three nodes, the load and the simulators shared three cores of a busy 32-core AMD EPYC guest. The pairs ran back to back, and each run passed `verify`.
+
+```sh
+LARKSPUR_ARCHIVE=$(mktemp -d) LARKSPUR_ARCHIVE_AFTER=15s WARM_S=90 bench/sale flash 2000 60    # and without the first two
+```
+
+| Nodes' µs of CPU an order: without, with | More by | Median accept, ms | p99 accept, ms | Median list, ms |
+|---|---|---|---|---|
+| 642, 683 | 6% | 11.4, 13.6 | 46, 62 | 10.6, 13.1 |
+| 655, 688 | 5% | 12.9, 13.6 | 76, 76 | 12.1, 13.0 |
+
+With `WARM_S=50` it was [8 to 19%](archive.md#what-it-costs). A busier node lengthens its ticks, which hides some of the cost, and it
+has not been measured on a node at its limit. An order takes 121 bytes in the archive, and its indexes, replaced ones included, 77 more. A bucket's cost has not been measured.
+
+`bench/small-disks 64 600 720`, on eight cores of that guest: three nodes of 64 MiB, each holding every order. Baskets have 100 lines, 70% are declined,
+and orders are due after 3 s. There were three kills, two kills with a wiped disk, two freezes of 4 s, and three outages of the archive of 10 s.
+
+| | |
+|---|---|
+| Orders | 391,549 accepted and settled; 29,201 refused with `storage_full`. `verify` passed |
+| Archived | 300 MiB after compression, and 75 of indexes. At the 2.4 to 1 that these baskets compress by, that is about 11 disks of rows |
+| The fullest disk | 39 to 48 MiB most of the time, and 55 at most |

@@ -51,3 +51,28 @@ each file has a filter on that prefix.
 Not done: a list still costs a node 40 to 50 µs, a third of it to open and close RocksDB's iterator. A kept iterator would hold
 merged files on disk, and its upper bound would have to be changed in place. No run had less memory than data, so the cost of
 reading the disk on the loop is unknown.
+
+## The runs of release 0.1.0
+
+All on a busy 32-core AMD EPYC guest with ext4.
+
+One node's six stores, filled with made-up finished orders of two rows each. Times are CPU, for one replica. After `mvn package`:
+
+```sh
+java -Xmx300m -cp "storage/target/test-classes:cli/target/larkspur/lib/*" -Djava.library.path=cli/target/larkspur/lib/native \
+  larkspur.storage.GrowthBench /tmp/growth 6 2500000 31250
+```
+
+| Orders on the node | Checkpoints, an order | Compaction, an order | Look-up of a new key | A customer's list | Disk, an order |
+|---|---|---|---|---|---|
+| 3.75 million | 2.2 µs | 2.7 µs | 0.4 µs | 13 µs | 173 bytes |
+| 7.5 million | 2.1 µs | 3.4 µs | 0.3 µs | 12 µs | 171 bytes |
+| 15 million | 2.0 µs | 3.7 µs | 0.7 µs | 17 µs | 169 bytes |
+
+That process peaked at 376 MiB of memory, and every file was in the page cache. Opening its stores again took 0.5 s.
+
+| Case | Result |
+|---|---|
+| Disk for a finished order of `flash` and its key, on each replica, after 150,000 orders | 208 bytes |
+| 100 idle [stores alone](../experiments/stores/README.md), once the JIT has settled | 1.6 to 2.0% of a core |
+| A blank node fetches 1,291 MiB with a 192 MiB heap, under 1,000 orders/s | 35 s |

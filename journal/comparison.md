@@ -2,7 +2,7 @@
 
 The design expected Larkspur to cost half of the batched PostgreSQL and Kafka baseline, which had measured 421 to 437 µs an order at
 6,250 orders/s on three cores, and 186 to 202 µs at saturation. Larkspur first measured 214 to 254 and 125 to 136. Set against those old
-figures, it would have looked close to the goal. Run side by side, [it costs more than the baseline](../docs/comparison.md).
+figures, it would have looked close to the goal. Run side by side, [it costs more than the baseline](#the-run-on-a-quiet-machine).
 
 ## The old figures were the wrong guess
 
@@ -79,7 +79,7 @@ disk and the last cache. Each cell has the three rounds in order.
 The last two margins are within the noise: against Restate's best trial, 2,566 µs, the share would be 0.049 to 0.053. Neither engine
 reaches 6,250 orders/s. Larkspur's cost at that rate is 0.045 to 0.085 of theirs at saturation.
 
-The [run on a quiet machine](../docs/comparison.md#results) came after more work on speed, and every ratio stayed about where it was. Both
+The [run on a quiet machine](#the-run-on-a-quiet-machine) came after more work on speed, and every ratio stayed about where it was. Both
 Larkspur and PostgreSQL with Kafka cost more there, on another guest, so only ratios carry from one run to the other. A rehearsal between them,
 at commit d986c00 with 20 s of warm-up, windows of 8 s, two cores for the load and 13 to 16 others busy, gave shares of 0.61, 2.03, 0.047 and 0.061.
 
@@ -101,3 +101,81 @@ more busy. The commit is 17df7c0, and `verify` passed.
 | The same after those loads, in three spans of 30 s in a row | 1.5 to 1.8%, 1.6 to 1.7%, 2.0 to 2.5% | Under 2% | Met on average (1.8%), but not in every span |
 
 Idle CPU is each node's user and system time from `/proc`, and the ranges span the three nodes.
+
+## The run on a quiet machine
+
+What a `plain` order costs in CPU, on the same three cores. **A batched outbox on PostgreSQL and Kafka is cheaper than Larkspur**:
+Larkspur costs 1.04 times as much at 6,250 orders/s and 1.8 times at saturation, where the goal was half. Restate and DBOS cost
+23 to 26 times as much as Larkspur at saturation.
+
+```sh
+sudo JAVA_HOME=/path/to/jdk-25 bench/compare --cores 2-4 --load-cores 8-13
+```
+
+That takes half an hour, on Debian with Maven and npm. It installs PostgreSQL from Debian, Kafka and the Java
+libraries from Maven Central, and Restate from npm. It needs root to run the two engines in a network namespace with only loopback,
+since Restate looks for updates when it starts. `--systems` picks some of them. It exits 1 if a system fails or gives a wrong answer.
+
+### Results
+
+Commit 7f92c6e, on a 32-core AMD EPYC guest (family 25) with one virtual disk, which ran nothing else. Each cell has the three rounds in order.
+
+| System | Load | Settled/s | CPU µs an order | Cores used | Accept median, ms | Accept p99, ms |
+|---|---|---|---|---|---|---|
+| Larkspur | 6,250/s | 6,249; 6,251; 6,249 | **257, 238, 256** | 1.6, 1.5, 1.6 | 11, 10, 10 | 31, 26, 34 |
+| PostgreSQL and Kafka | 6,250/s | 6,281; 6,233; 6,227 | **242, 230, 252** | 1.5, 1.4, 1.6 | 28, 26, 27 | 146, 49, 54 |
+| Larkspur | saturation | 15,672; 18,760; 17,594 | **151, 148, 149** | 2.4, 2.8, 2.6 | 23, 106, 58 | 102; 6,292; 350 |
+| PostgreSQL and Kafka | saturation | 32,670; 32,159; 34,464 | **84, 89, 83** | 2.8, 2.9, 2.9 | 111, 115, 110 | 254, 257, 222 |
+| Restate | saturation | 825; 762; 826 | **3,604; 3,897; 3,593** | 3.0, 3.0, 3.0 | 153, 133, 323 | 1,515; 1,677; 1,568 |
+| DBOS | saturation | 793; 802; 778 | **3,461; 3,520; 3,567** | 2.7, 2.8, 2.8 | 18, 17, 18 | 62, 61, 63 |
+
+| Larkspur's CPU as a share of | By round | Goal | |
+|---|---|---|---|
+| PostgreSQL and Kafka's, at 6,250/s | 1.06, 1.04, 1.02 | 0.5 | Missed |
+| PostgreSQL and Kafka's, at saturation | 1.79, 1.66, 1.79 | 0.5 | Missed |
+| Restate's, at saturation | 0.042, 0.038, 0.042 | 0.05 | Met |
+| DBOS's, at saturation | 0.044, 0.042, 0.042 | 0.05 | Met |
+
+- At 6,250/s the two cost about the same, and Larkspur accepts in two fifths of the time. At saturation it settles half as many.
+- The margin over the engines is thin: their best [trials](comparison.md#the-engines), on another machine, cost a fifth to a
+  third less. Neither reaches 6,250 orders/s. Larkspur's cost at that rate is 0.06 to 0.07 of theirs at saturation.
+- In the second round Larkspur's climb chose 20,407 orders/s, more than it could keep up. It shed load, and 3,903 of 734,652 orders got no decision.
+- Larkspur's warm-up, a cold start at 6,250/s and then the climb past its limit, left 11% of its orders with no decision in each round.
+
+### Method
+
+The systems run in turn, three times over, each time from empty disks. Here each round was a call with `--rounds 1`.
+All of a system's processes share the three cores, and its
+load and providers have six others. CPU is those processes' user and system time, divided by the orders settled in a window of 30 s.
+
+| | Larkspur | [PostgreSQL and Kafka](../experiments/postgres-kafka/README.md) | [Restate and DBOS](../experiments/workflow-engines/REPORT.md) |
+|---|---|---|---|
+| Counted | Three nodes | Primary, standby, three brokers, four services | Three Restate nodes, or primary and standby; the service |
+| Versions | JDK 25, as all the JVMs here | PostgreSQL 15.18, Kafka 4.4.0 | Restate 1.8.1, DBOS 1.1.0-m6 |
+| Settings | Defaults | One partition, a commit each 35 ms, statuses each 100 ms | Restate: 6 partitions and `tuned.toml`. DBOS: 32 connections, `commit_delay` 1 ms |
+| Warm-up | 45 s at 6,250/s, then a climb until 40,000 orders are behind | 45 s at 6,250/s, then 15 s flat out | 45 s flat out |
+| Saturation | Open loop, at the best rate of the climb | Closed loop, 40,000 unsettled | Closed loop, 2,048 or 64 unsettled |
+| Check, passed in every round | `verify` | Acknowledged orders, all tables and provider calls agree | Every order made its four calls, once and in order |
+
+The fixed rate is measured after saturation, when the JIT has had most time. The others' settings come from
+[a few trials each](comparison.md). Longer batches make PostgreSQL and Kafka a sixth cheaper still at 6,250/s, but take its
+accept p99 past the 50 ms that Larkspur is held to.
+
+### What differs
+
+Each system takes an order over HTTP, answers once it is on two disks, and makes four provider requests for it. None uses TLS, and
+no load or provider runs inside a measured process.
+
+| Difference | Favours |
+|---|---|
+| Larkspur keeps and syncs three copies. PostgreSQL and Restate keep two, and Kafka's three are not synced | The others |
+| Larkspur and Restate survive the loss of a node. PostgreSQL here has no fail-over, and stops committing without its standby | PostgreSQL and Kafka, DBOS |
+| Larkspur commits each provider call as in doubt before making it. The others call first, and may repeat a call after a crash | The others |
+| Larkspur checks a key, validates the order, and keeps its history, a customer's list and retry state. The others have only the happy path | The others |
+| Larkspur has 24 shards, and ticks of at most 12 ms. One partition with 35 ms batches is far cheaper, but its accepts take 2.5 times as long | PostgreSQL and Kafka |
+| Larkspur's "saturation" leaves 0.2 to 0.6 of a core idle, so its batches are smaller than they could be | The others |
+| The engines are called, and call providers, over HTTP/1.1. The other two use HTTP/2, which costs less | Larkspur, PostgreSQL and Kafka |
+| Larkspur's load may hold requests for 4 ms, and its simulators answers for 5 ms, to share packets. The others' send at once, or each millisecond | Larkspur |
+| Restate and DBOS are general engines, and were tuned only briefly. This DBOS is a pre-release | Larkspur |
+| A window may hit or miss a RocksDB merge or a PostgreSQL checkpoint. One merge was 17% of a node's CPU over 18 s; [over a long run](compaction.md#the-runs-of-release-010) merges cost three replicas about 11 µs an order | Either |
+| The stores hold under three million orders and fit in memory. The kernel's own threads, which write pages back, are not counted | Unknown |

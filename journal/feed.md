@@ -46,8 +46,36 @@ searching its own writes, once for each of a page's deletes and reads. Past 16 w
 | Beat, warm-up | µs an order, off and on | More by |
 |---|---|---|
 | 200 ms, 50 s | 473, 519; 500, 527; 575, 657 | 10, 5, 14% |
-| **500 ms**, 90 s | [In the manual](../docs/feed.md#what-it-costs) | |
+| **500 ms**, 90 s | [Below](#the-runs-of-release-010) | |
 
 In the third of those pairs `perf` was attached, and showed a fifth of the difference to be the compiler, hence the longer warm-up. The slower beat took the producer's
 threads from 6.5% of the loop's CPU to 5.3 to 5.9%. The same run without the feed cost from 473 to 666 µs within an hour, so a single pair says little.
 Not tried: one row for all of a tick's events, which would save most of the inserts and deletes at a sale's rate.
+
+## The runs of release 0.1.0
+
+Three nodes, the load, the simulators and the broker shared three cores of a busy 32-core AMD EPYC guest. The pairs ran back to back,
+and each run passed `verify`. An order makes 4.7 events.
+
+```sh
+LARKSPUR_FEED=127.0.0.1:9092 WARM_S=90 bench/sale flash 2000 60    # and without LARKSPUR_FEED
+```
+
+| Nodes' µs of CPU an order: off, on | More by | Median accept, ms | p99 accept, ms |
+|---|---|---|---|
+| 642, 701 | 9% | 11.4, 13.8 | 46, 80 |
+| 666, 707 | 6% | 15.6, 15.8 | 257, 149 |
+| 655, 678 | 4% | 12.9, 15.3 | 76, 97 |
+
+A build overlapped the second pair's first run. The producer's two threads take about 35 µs of an order's CPU. A busier node lengthens
+its ticks, which hides some of the rest, so the share is likely higher on a node at its limit; that has not been measured.
+
+### With a real broker
+
+| Command | What it does |
+|---|---|
+| `mvn test -pl simulation -am -Dtest=FeedTest -Dsurefire.failIfNoSpecifiedTests=false -Dfeed.seeds=200` | [Simulated storms](../docs/testing.md#in-a-checkout), with a topic that drops, delays and reorders sends |
+| `mvn verify -pl cli -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=FeedIT` | A loaded cluster and a Kafka 4.4 broker with TLS and SASL, while both are killed. Kafka's consumer and the CloudEvents SDK read the topic, and every order's events are compared with the API's answer |
+
+With `-Dfeed.rate=100 -Dfeed.seconds=100` the second also moves shards to a fourth node and back. Such a run killed the broker and a node three
+times each. All 46,869 events of its 10,001 orders came in order, with 404 repeats.

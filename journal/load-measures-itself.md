@@ -73,3 +73,21 @@ raised the live heap past it, ZGC ran without a break on two cores, and the load
 **A sale's customers, drawn once.** Each thread drew the customer of every order of the whole sale, to find its own. That was a sixth of a
 core at 400,000 orders/s, for each of six threads. Giving each thread a random stream of its own would be free, but the parts would no
 longer send what one load would. The threads of a process now share blocks of 128 draws.
+
+## The runs of release 0.1.0
+
+A `flash` order with its reads costs the load about 90 µs, so a full core offers about 11,000 a second. A `plain` order costs
+27 µs. To judge a 50 ms limit, give it a core for every 4,000 `flash` orders/s, and start with a minute at a lower rate. Each
+process also draws the customer of every order of the whole sale, once for all its threads.
+
+These runs were against a stand-in for 12 nodes that answers at once, on a shared 32-core AMD EPYC that other work kept busy.
+The load had two cores and the stand-in two others. The latencies are what the two add by themselves.
+
+| Orders/s from this process | Length | Accept median | p99 of the median second | p99 of the worst minute |
+|---|---|---|---|---|
+| 3,000 | 24 s | 0.8 ms | 2.4 ms | 2.5 ms |
+| 1,500, then 12,500 as `--part 1/2` | 630 s | 0.7 ms | 2.7 ms | 59 ms, around the step |
+
+The second run sent 7.55 million orders and ended about 5 s after its last. It kept 220 to 350 MB of heap from start to end, in
+a process of 3.1 GiB. Reading `plain`'s orders back went at 50,000 a second. Only the summing up needs memory that grows with
+the run: `measures.bin` takes about 3 KB a second.

@@ -1,7 +1,7 @@
 # Running the outages
 
 The gate had only met a model. These are its first runs against the real pipeline, in the simulation and on real processes.
-[docs/outage-results.md](../docs/outage-results.md) has the figures that stand, and describes the crowded machine.
+[The last section](#the-runs-of-release-010) has the figures that stand, and describes the crowded machine.
 
 ## Back-off alone
 
@@ -139,3 +139,75 @@ and machine all changed, so the runs don't show which mattered.
 - For 15 s of the refusing run's drain, almost nothing settled though the nodes were idle. The cause was not found.
 - In the partial run, orders accepted over 10 s after any fault had a settling p99 of 5 s. Those that don't need the warehouse had
   105 ms, so these are probably the last 7 s of its backlog.
+
+## The runs of release 0.1.0
+
+All runs used real processes on loopback, on a virtual AMD EPYC with 32 cores. The two with 2.25 million waiting had nine nodes and
+18 cores to themselves. **During the others, other work kept the machine full**, so trust their counts more than their latencies.
+Each figure is from one run, and `verify` passed after each.
+
+```sh
+bench/outages/run.py /tmp/run WORKLOAD RATE DURATION --nodes N
+```
+
+The script starts a cluster, warms it up, samples every second, prints each phase and runs `verify`. "Accept p99" is the
+median of each second's p99, with the worst second in brackets. CPU is the busiest node's whole process. In the two runs with
+2.25 million waiting, the load was stopped by SIGTERM once the backlog was gone, which leaves reading the orders back to `verify`.
+
+### Payment down, with 2.25 million waiting
+
+On this machine the outage lasted 282 s at 8,000 orders/s. [journal/sale-runs.md](sale-runs.md#trouble-at-the-peak) has 90 s at 25,000, on 24 machines.
+
+| | Refusing | Hanging | Goal |
+|---|---|---|---|
+| Workload in `bench/outages`, for 440 s | `backlog-refusing.json` | `backlog-hanging.json` | |
+| Orders verified, with the warm-up's | 3,686,400 | 3,294,400 | |
+| Refused or stuck | 0 | 0 | 0 |
+| Calls in the outage | 5,054, or 0.22% | 5,922, or 0.26% | Under 1% |
+| A node's resident memory: in the outage; at most | 0.87 GiB; 1.09 GiB | 0.89 GiB; 0.99 GiB | Under 3 GiB |
+| A node's cores: healthy; in the outage | 0.73; 0.45 | 0.73; 0.47 | No higher |
+| Accept p99, healthy | 33 ms (82) | 34 ms (137) | |
+| Accept p99 in the outage | 20 ms (94) | 19 ms (75) | 50 ms |
+| Seconds of the outage with a p99 over 50 ms | 4 | 2 | |
+
+Most of those calls are made before the outage is noticed. In one of 90 s their share would be at most 0.7% and 0.8%.
+
+### A fragile return
+
+Payment comes back with a capacity that the pipeline is not told, and collapses if offered 1.5 times that for 3 s. Use is
+counted from 10 s after the return until the backlog is gone. Spare capacity is what the sale's own 1.92 calls an order leave.
+
+| | The refusing run | The hanging run | Goal |
+|---|---|---|---|
+| The sale, for 98 s after the return | 8,000/s | 4,000/s | |
+| Capacity | 19,000 calls/s | 13,000 calls/s | |
+| Collapses | 0 | 0 | 0 |
+| Offered in the busiest 3 s | 1.19 times the capacity | 1.20 times | |
+| Spare capacity used: while the sale lasted; in all | 100%; 92% | 100%; 95% | 90% |
+| Backlog gone after | 328 s | 409 s | |
+| Accept p99 meanwhile | **52 ms** (270) | 31 ms (106) | |
+
+The worst 10 s of the two drains used only 35% and 24% of the capacity. A drain needs nodes with room to spare: six nodes that
+the refusing run's sale nearly filled used two thirds of it.
+
+### Partial trouble
+
+`partial-trouble 3000 300s` on 6 nodes and 12 cores. All 900,000 orders were accepted and settled, and no second's accept p99
+passed 176 ms. The table is the p99 of settling, from `accepted_at` and less the providers' time, over a sample of one order in 30.
+The limit is 250 ms.
+
+| Accepted while | Orders that it doesn't touch | Orders that it does |
+|---|---|---|
+| Payment refuses one order in twenty, for 24 s | 142 ms | 111 s |
+| Payment ignores one order in twenty, for 21 s | 191 ms | 31 s |
+| The warehouse refuses, for 30 s | 54 ms (declined orders) | 33 s |
+| Payment takes 2 to 3 s longer, for 30 s | None | 1.9 s; the median is 84 ms |
+| Payment flaps three times, every 6 s | None | 14 s |
+
+A provider that turns slow looks silent at first, so calls are held until the first late answer. Orders that are placed after
+an outage wait behind its backlog, which took 17 s to go after the warehouse's.
+
+### In CI
+
+`OutagesTest` plays the built-in workloads' timelines in the [simulation](../docs/testing.md#in-a-checkout), at 40 to 300 orders/s. It asserts the
+calls in an outage, the statuses, no collapse, the use of spare capacity, and both latency limits in simulated time.

@@ -1,6 +1,6 @@
 # What the outside check found
 
-The pipeline and `verify` could share a mistake, so [the outside check](../docs/guarantees.md#the-outside-check) was written from
+The pipeline and `verify` could share a mistake, so [the outside check](../docs/guarantees.md#how-they-are-checked) was written from
 the manual alone. No run broke a safety promise. It found two faults of timing, and a try by hand found a worse one.
 
 | Full run | Cores | Broken in the pipeline | Broken by the check itself |
@@ -124,7 +124,7 @@ The nodes that the check joins follow `up`, which now warms a joiner up for 6 s.
 | Both seeds, on one machine | 7b3086d | 1f3519a |
 |---|---|---|
 | Cores for each seed | 11. Other work shared four of seed 1's | 13, with both seeds side by side |
-| Orders; requests; provider calls | 695,884; 2,953,789; 2,665,784 | [In the guarantees](../docs/guarantees.md#results) |
+| Orders; requests; provider calls | 695,884; 2,953,789; 2,665,784 | [Below](#the-runs-of-release-010) |
 | Seed 1 | **Failed:** D12, on 3 orders | **Failed:** D11 on 1 answer in `archive`; D13 in `zones` |
 | Seed 2 | Passed | **Failed:** D11 on 1 answer in `archive`, 27 in `five-nodes` and 1 in `feed` |
 
@@ -178,3 +178,79 @@ restart of all nodes. The limit on look-ups after a node fault (P23) was left as
 
 **Not played.** The check has no scenario for emptied folders beside an archive, keys past their window, the permissions of files, a false
 `payment_unavailable` after a node lost its peers, the last try within a budget, the pages, a stepping clock or a provider's unusable answer.
+
+## The runs of release 0.1.0
+
+Each was run once. **No order was lost, charged twice or shown wrongly, and no P row broke.** But none of the three runs passed: both seeds
+and the fleet broke rows on time and availability, which are listed below.
+
+| | One machine, seeds 1 and 2 | Separate machines |
+|---|---|---|
+| Commit | 1f3519a | 7b3086d, which lacks one later fix, for a node that has just started |
+| Hardware | 13 cores each of one 32-core AMD EPYC guest, side by side | 24 one-core AMD EPYC guests with 48 shards, and 3 that join. Their traffic goes through tunnels, and their speeds can differ twofold |
+| Load | 300 orders/s | 25,000 orders/s for 370 s, with a ramp of 25 s. Two million customers, Zipf 0.6, and `flash`'s provider latencies |
+| Faults | 142 node faults and moves | One node each is killed, frozen, cut off, wiped and rolled back, and one loses power, overlapping in different trios. Three join. All lose power. Providers misbehave for 90 s. Payment is down for 31 s |
+| Orders; requests; provider calls | 731,065; 3,117,049; 2,801,983 | 7,829,265; 35,478,397; 29,059,030 |
+| Longest wait of a shard's orders when it keeps a majority | 1.5 s | 1.6 s after a fault, and 1.95 s in the join |
+| Until every shard is back, when all nodes fail | 4 to 11 s | 44 s, with the warm-up |
+
+The numbers below count comparisons. Clocks of separate machines are allowed to differ by 0.1 s.
+
+| | Promise | One machine | Separate machines |
+|---|---|---|---|
+| P1 | Orders accepted just before a node fault survive and settle | Held in 456,175 | Held in 4,762,815 |
+| P2 | Accepted orders are never lost | Held in 1,983,739 | Held in 23,740,309 |
+| P3 | Never charged twice | Held in 1,342,136 | Held in 14,404,007 |
+| P4 | Never reserved twice | Held in 617,209 | Held in 6,496,960 |
+| P5 | Never shipped twice | Held in 567,485 | Held in 6,241,681 |
+| P6 | Status only moves forward | Held in 4,472,124 | Held in 44,467,469 |
+| P7 | The owner, and nobody else, sees an order at once | Held in 3,677,393 | Held in 40,056,785 |
+| P8 | With payment down, orders are accepted up to the limit | Held in 20,698 | Held in 357,651 |
+| P9 | Past the limit they are refused, but never a repeated key | Held in 95,478 | Held in 1,845,652 |
+| P10 | A waiting order shows its attempt and reason | Held in 40,053 | Held in 672,847 |
+| P11 | After the budget it reads stuck, and not before | Held in 107,375 | Held in 2,232,402 |
+| P12 | Stuck means uncharged | Held in 33,541 | Held in 40,349 |
+| P13 | Replays and cancellations take effect, and only on stuck orders | Held in 96,410 | Held in 393,154 |
+| P14 | Every order settles | Held in 1,462,130 | Held in 15,658,530 |
+| P15 | Status is honest | Held in 6,531,147 | Held in 71,292,019 |
+| P16 | All or nothing | Held in 731,065 | Held in 7,829,265 |
+| P17 | One key makes one order | Held in 2,438,851 | Held in 25,650,291 |
+| P18 | No phantom orders | Held in 731,065 | Held in 7,829,265 |
+| P19 | The right things, in a safe sequence | Held in 4,856,357 | Held in 52,736,621 |
+| P20 | No overselling and no false sold-out | Held in 77,431 | Held in 832,665 |
+| P21 | Retries back off, and recovery is no stampede | Held in 122 | Held in 29 |
+| P22 | A poison order blocks nothing else | Held in 17,206 | Not checked |
+| P23 | A node fault stalls accepts only briefly, and repeats few calls | Held in 172 | Held in 13 |
+| D1 | After each fault every node becomes ready again | Held in 164 | Held in 8 |
+| D2 | One version of an order is one state | Held in 1,437,190 | Held in 17,386,067 |
+| D3 | A wait ends at a change or when its time is up | Held in 143,967 | **724 broken** of 1,766,306 |
+| D4 | A key that may have executed is never sent again | Held in 2,575,587 | Held in 27,668,446 |
+| D5 | Every answer is a documented one, and mistakes are named | Held in 2,643,045 | Held in 30,690,484 |
+| D6 | No token, key or secret reaches a node's log | Held in 612 | Not checked |
+| D7 | No shard is starved of the limit, and none of the limit is lost | Held in 17,070 | Held in 206,139 |
+| D8 | Joins, drains and repairs end with three copies, spread evenly and over zones | Held in 222 | **1 broken** of 2 |
+| D9 | A node that may have forgotten waits, and says for whom | Held in 4 | Not checked |
+| D10 | A failed node's customers wait for under 2 s | Held in 15,984 | **6 broken** of 8,237 |
+| D11 | Other customers notice nothing, also with the directory down | **30 broken** of 177,152 | **77,457 broken** of 3,842,283 |
+| D12 | No order fails twice in a planned move or a rolling restart | Held in 93,821 | **88,911 broken** of 1,765,372 |
+| D13 | While replicas move, 99% of accepts take under 250 ms | **1 broken** of 20 | **1 broken** of 1 |
+| D14 | The feed has every order's events, in order and true | Held in 84,610 | Not checked |
+| C1 | The check's own client kept up, so its times can be trusted | Held in 24 | **2 broken** of 6 |
+
+### What those runs broke
+
+- **Limits on time, at the peak.** Even before any fault, the fleet answered 2,000 to 3,000 requests a second `overloaded`, and
+  its p99 for accepts was 1 s. The cause was not found. The load is not `flash`: it has long waits and paging, and sends 8% of reads off the map's route. Two recorders
+  also ran up to 1.4 s late (C1), which may have added to the times.
+  - While three nodes joined, 5% of orders failed twice (D12) and the p99 for accepts was 0.89 s (D13).
+  - That join took 111 s (D8). It had passed its 60 s when all nodes lost power. Placement was even at the end.
+  - During node faults, 2% of accepts on other shards got no decision or took over 1 s (D11).
+  - Six orders that were sent to the cut-off node took over 2 s (D10), and 724 waits ended over 1.5 s late (D3).
+- **Failover and repair on a fleet that is too small.** Twelve nodes, overloaded by the same load at commit 7ff655f, took 11 s to replace one leader, and over 60 s to make a node
+  ready again. Both were worked on afterwards, but that run was not repeated.
+- **Shards that a wiped node takes over (D11).** Twice in seed 2, a node that had started on an empty folder took the lead of shards that its fault had spared.
+  28 of their orders then took 1.0 to 1.8 s, against a limit of 1 s. All were accepted.
+- **Accepts while a node is replaced (D13).** In seed 1's `zones`, their p99 was 0.33 s while one node was declared gone and another joined. The slowest came in the first
+  5 s, as the joiner started on the same cores. The cause was not established.
+- **Two more answers count against D11**, one in each seed's `archive`. Each was a repeated key, sent in the last 10 ms of a node fault and answered `unavailable`
+  just after the check had taken the archive away. That is [the documented answer](../docs/archive.md) without an archive, so the check seems to blame the wrong fault.

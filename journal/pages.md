@@ -44,3 +44,16 @@ work doesn't grow with the load, since each shard answers from counters.
   Now an order without the cookie is refused, and the page waits for it.
 - Playwright for Java brings a 204 MB jar, which every first build would have downloaded, even without tests. So the browser tests
   are in JavaScript, outside Maven.
+
+## The runs of release 0.1.0
+
+A tab that is not in view starts no requests. A console reads `GET /v1/cluster`, and what its open view needs, about every 2 s and one
+round at a time. That request asks every node and shard, so past 100 of them it waits 20 ms for each.
+
+| | CPU | How it was measured |
+|---|---|---|
+| One `GET /v1/cluster`: 3 idle nodes, 24 shards | 4 to 6 ms in all, so 0.3% of one core for each console | The nodes' CPU time over 100 requests, less that of an idle spell, without the optimizing compiler |
+| A read with the storefront's key | 3.3 to 4.6 µs | The API and HTTP/2 alone, by the `api` module's test class `RequestCost` |
+| A read with a token | 8.5 to 10.5 µs | The same |
+
+The machine was a shared virtual AMD EPYC.

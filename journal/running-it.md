@@ -41,3 +41,14 @@ That was done once by hand, with only bash, six small tools and a JDK, and once 
 
 Every query of the dashboard returned data from a real Prometheus that had watched an outage and two lost nodes. The dashboard itself
 has not been opened in Grafana.
+
+## Lines logged in release 0.1.0
+
+On three nodes with 24 shards:
+
+| Event | Lines on each node |
+|---|---|
+| Payment refuses everything for 90 s at 300 orders/s, and 27,000 orders wait | 2 or 3, with the recovery |
+| A node is killed and starts again | 7 on the others, 13 on itself |
+| A node is down for 75 s | 7, and 24 on the directory's leader |
+| A node restarts while another is down, and waits for it | 1 on itself, after 30 s |

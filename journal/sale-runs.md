@@ -132,3 +132,150 @@ The same workload and faults were then played once on the mended code, and `veri
 
 The tail is shorter and still there. A node that already makes 1,000 calls a second for new orders has only the least pace left for its
 backlog. It may have had a price too: in the drain 134 orders failed twice, against 11, and the slowest accept took 8.5 s, against 4.4.
+
+## The runs of release 0.1.0
+
+The goal is 25,000 `flash` orders a second on 12 one-core nodes, with 99% of accepts and reads within 50 ms in the worst minute.
+**It is not met.** On fast guests, 12 nodes held those limits for two minutes, and 48 held them at 100,000 a second for three. The one
+run of the whole 20 minutes had slow guests, where 12 nodes were overloaded and 24 missed the limits. The CPU goal is missed too: see the
+[comparison](comparison.md#the-run-on-a-quiet-machine).
+
+### Method
+
+Each node is a separate AMD EPYC guest with one core, 4 GiB and an 8 GiB disk, and two shards to lead. Their traffic goes through
+tunnels that take a fifth to a third of that core. **Guests differ up to threefold in speed**, within a fleet and from hour to hour, and that
+outweighs the differences between the commits named here. On *fast* ones a node's loop took 27% to 47% of the core at 2,083 orders/s, and next to no
+time was stolen. On *slow* ones it took 44% to 54%, and up to 16% was stolen. The slow runs on 12 and 24 nodes overlapped other fleets of ours, which may have shared their hosts.
+
+[Load](../docs/testing.md#load) and the simulators ran in parts on other machines, without TLS or an archive. Latency counts from when a request was due,
+and includes resends and the load's own hold of up to 5 ms. Each figure is one run, and [`verify`](../docs/testing.md#verify) passed unless the text says
+otherwise. A *typical* p99 is the median of each second's p99.
+
+```sh
+./larkspur load … --rate 3k --step 1m=25k --duration 21m --part K/4 --start-at TIME
+```
+
+### The sale
+
+12 slow nodes at commit 7b3086d, restarted on disks that held an earlier sale of 11 million orders.
+
+![About 24,400 of the 25,000 orders offered a second are settled for 20 minutes. The p99 of accepts is several seconds for most of that time](../docs/sale.svg)
+
+| | Median | p99 | Worst minute's p99 | Limit | On 12 fast nodes, worst minute |
+|---|---|---|---|---|---|
+| Accept | 54 ms | 8.3 s | 9.3 s | 50 ms | 38 ms |
+| Read | 55 ms | 688 ms | 1.3 s | 50 ms | 37 ms |
+| List | 55 ms | 692 ms | 1.3 s | 100 ms | 38 ms |
+| Settling, less the providers' time | 146 ms | 10 s | 29 s | 250 ms | 190 ms |
+
+Of 30,180,000 orders, 706,040 were turned away as `overloaded` at every try, and the rest settled. The slow accepts are those that were sent
+again. A node took at most 1.6 GiB of memory, and 163 bytes of disk for each order that it held, besides 1 GiB of log.
+
+`verify` judged this sale, the earlier one and [the faults below](#failing-nodes) together, 43 million orders in four parts. **At a `--clock-error` of 100 ms it
+reported P15 broken 5,644 times**, in the two parts whose machines' clocks were then found to be 132 and 189 ms ahead of the provider's. Those two passed at 115 and 160 ms,
+which allows for the drift until the loads ended. All else held at 100 ms. A read that was stale by less than the allowance would escape.
+
+The last column is a sale of 130 s on empty disks, at commit 883fabd with tracing added, and was not verified. It decided every order.
+
+To size a fleet, allow 2,000 orders a second for each fast node and half of that to have room for a lost one. No fleet of slow guests that was tried held
+the latency limits; they keep up at 1,000 a second each.
+
+### Where an order's microseconds go
+
+The mean of the 12 slow nodes over 30 s of that sale, each at about 2,030 orders a second. A node leads two shards and follows four, so this is the
+cost of an order on all three replicas. The goal allows 480 µs, of which a node must leave a quarter or so idle to hold the limits.
+
+| Part | µs |
+|---|---|
+| The loop: HTTP, the API, the saga, rows, Raft and their system calls | 244 |
+| Merges, checkpoints, the collector and the compiler | about 45 |
+| The tunnel | 88 |
+| The kernel's threads, for the disk and the network | about 30 |
+| Stolen by the host | 48 |
+| Idle | 30 |
+
+Within the loop the profile is flat. The journal breaks down [the saga and the rows](cost-of-an-order.md), about two fifths of it, and
+[HTTP and JSON](request-cost.md), about a quarter.
+
+### Trouble at the peak
+
+24 slow nodes at commit 7b3086d and 25,000 orders a second. One node was destroyed, and two minutes later payment refused every call for
+90 s. Of 22,680,000 orders, 43,743 got no decision and the rest settled.
+
+| While | Typical accept p99 | Slowest accept | No decision |
+|---|---|---|---|
+| Nothing is wrong, for 8 minutes | 158 ms | 10.9 s | 1,042 |
+| The node is lost | 143 ms | 11.7 s | 1,529 |
+| Its replicas are rebuilt | 99 ms | 3.8 s | 0 |
+| Payment is down | 57 ms | 0.4 s | 0 |
+| The backlog of 2.3 million drains | 3.4 s | 11.5 s | 41,172 |
+
+With so little CPU to spare, the backlog fell by under 6,000 orders a second while the sale went on, and by about 14,000 after it. Two minutes
+after the sale 55,000 were left, and a minute later none.
+
+### Larger fleets
+
+![Orders settled a second rise in line with nodes: 25,000 on 12, 100,000 on 48 and 319,000 on 192. Only the fast fleets held the latency limits](../docs/scaling.svg)
+
+| Nodes | Commit | Offered a second | For | Settled a second, each node | Accept p99: typical; worst minute | No decision |
+|---|---|---|---|---|---|---|
+| 48, fast | e796fbd | 100,000 | 3 minutes | 2,080 | 31 ms; 44 ms | 13 of 19.9 million |
+| 192, slow | b424a4c | 160,000 | 220 s | 833 | 112 ms | 0 of 35 million |
+| The 188 that were left | | 324,000 | 70 s | 1,695 | 5.8 s; 6.2 s | 0.9% |
+
+The 48 held all four limits. The 192 held none, and at their fullest each node settled 83% of what it did among 12 slow ones. Four of them, of
+different trios, were killed at 160,000 a second. The slowest accept then took 1.1 s, and 3.4 s as repairs began; no order
+failed twice. Nothing larger has been run, but for [1,000 simulated nodes](../docs/testing.md#in-a-checkout).
+
+### Failing nodes
+
+The 12 slow nodes after the sale, at 5,000 orders a second. No request failed after one retry. A request that no node has seen goes to the next within the same try.
+
+| Fault | Slowest accept | Requests sent again |
+|---|---|---|
+| A node is killed | 0.5 s | 65 |
+| A node is frozen for 10 s | 1.4 s | 1,293 |
+| A node is cut off from its peers for 10 s | 1.4 s | 2,231 |
+| A node loses power | 1.2 s | 1,039 |
+| The killed node, and that one, return and take their shards back | 0.6 s | 0 |
+| Three nodes get SIGTERM and restart, in turn | 0.6 s | 0 |
+| A node is destroyed, with 1.5 GiB of rows and 1 GiB of log | 1.3 s | 1,288 |
+| Its replicas are rebuilt, within 100 s of the loss, of which 60 are `--repair-after` | 0.4 s. Two seconds had a p99 over 250 ms | 0 |
+
+| On other fleets | Result |
+|---|---|
+| One of four nodes, holding 2.1 GiB of rows, is destroyed under 1,000 orders/s (fbe91cb) | Three copies again after 143 s, of which 60 are `--repair-after`. During the copying the accept p99 of each 5 s was 190 ms at most |
+| 3 nodes grow to 12 and shrink again under 1,500 orders/s (e790b60) | No request was sent twice. The worst minute's accept p99 was 239 ms, and the slowest took 1.3 s. Draining took 35 s |
+| Each service has three nodes, and the directory's three are killed for a minute, under 1,000 orders/s (ce59a71) | No request was sent twice, and the slowest accept of that minute took 176 ms |
+| The 12 meet an old disk, flipped bits and a nearly full disk (84be116) | With one peer dead and the other behind, the node with the old disk waited and named the dead one. Damaged rows were rebuilt in 25 s. Orders were refused as `storage_full` for as long as the disk was short |
+| All 12 lose power under 5,000 orders/s (594d3a1) | No accept for 25 s, most of it the warm-up; normal after 40 s |
+
+### One machine
+
+```sh
+IDLE_S=30 WARM_S=40 bench/sale flash 3000 60
+```
+
+Three nodes, the load and the simulators on a quiet AMD EPYC guest with 32 cores. The figures are the range of three runs of commit
+d986c00, in turn with the [baseline](baseline.md). Each commit ran its own load. The host disturbed the baseline's first run, which gave its highest figures.
+
+| | Now | Baseline | Goal |
+|---|---|---|---|
+| CPU an order, three nodes together | 491 to 504 µs, or 0.67 of the baseline | 682 to 818 µs | |
+| Accept: median; p99 | 11 to 12 ms; 22 to 25 ms | 21 to 29 ms; 45 to 99 ms | A median under 5 ms: missed |
+| Settling, less the providers' time: median; p99 | 40 to 43 ms; 61 to 71 ms | 116 to 158 ms; 196 to 418 ms | |
+| An idle node's share of a core, 15 to 45 s after the sale | 2.3% to 2.6% | | Under 2%: missed |
+| The same, 15 to 45 s after its start | 6.5% to 7.6% | | |
+
+Commit 1f3519a, alone on another such guest, took 453 to 459 µs, with a median accept of 9.3 to 9.9 ms. A node with time to spare spends it on shorter ticks, so CPU
+for each order says little at this rate.
+
+### Overload
+
+```sh
+NODE_CORES="2 3 4" taskset -c 5-11 bench/overload/run 60
+```
+
+Three one-core nodes at commit 1f3519a, on that guest, settled 10,500 to 11,300 `flash` orders a second at best in three runs, which shared a disk. That rate is good to
+about a tenth. Offered twice as much for a minute, they settled 105%, 101% and 93% of it, and 82% in the worst 10 s. They held no election. A refusal took
+110 ms in the median, and 0.6 s at the 99th percentile.

@@ -65,7 +65,7 @@ from question to answer. The P10 failures are the known one: a group waited for 
 
 ## 1,000 nodes
 
-[The figures](../docs/simulation.md#1000-nodes) are from a later run. The first two agreed but for processor time. The script
+[The figures](#1000-nodes-in-release-010) are from a later run. The first two agreed but for processor time. The script
 passed at 48 and at 1,000 nodes the first time. What would break next:
 
 - **News comes from one node.** Every node is sent every changed row by the directory's leader: 300 MB for the 250 joins. That
@@ -97,3 +97,37 @@ followed a later plan. If the new target is the old membership, no such change e
 Seed 2019951 refused an order with 2 unsettled and a share of 3. Its shard had lent to one that then lost its majority. The promise excepts
 node faults, and the manual says that such allowance is out of reach, so the check was changed and not the system. It still asks for a
 whole share, except in a run with a refusal while a shard had no leader. There it asks for the twentieth that a shard never lends.
+
+## 1,000 nodes in release 0.1.0
+
+`simulation/run 1 --fleet 1000` plays one script with 2,000 shards and four zones, in 11 minutes of one core and a heap of 18 GB
+(`JAVA_TOOL_OPTIONS=-Xmx18g`). It is closed and judged as a seed is, and passed at commit 06652f7. Times are simulated and the replicas are nearly
+empty, so they show the directory's own pace and not that of copying data.
+
+| Stage | Takes | Changes of members | Directory's messages/s | Its MB/s | Its longest task | Peers of a node: mean, most |
+|---|---|---|---|---|---|---|
+| 750 founders start together, until every group has a leader | 0.3 s | 0 | 168 | under 0.01 | under 1 ms | 2, 2 |
+| Their zones are at random, and the copies are moved apart | 42 s | 2,554 | 730 | 4.4 | 104 ms | 5.7, 18 |
+| 250 join at once | 35 s | 3,014 | 1,294 | 9.8 | 106 ms | 7.9, 18 |
+| At rest | | 0 | 400 | 0.016 | 1 ms | 4.1, 8 |
+| A zone of 250 is destroyed, with the directory's leader, until every group has a leader | 0.3 s | 0 | 116 | under 0.01 | under 1 ms | 4.5, 10 |
+| Repair, of which 60 s is `--repair-after` | 91 s | 3,002 | 239 | 1.2 | 67 ms | 10.9, 20 |
+| The zone returns with empty disks | 45 s | 3,006 | 1,050 | 9.5 | 144 ms | 13.9, 27 |
+| At rest | | 0 | 400 | 0.016 | 1 ms | 5.9, 8 |
+
+Messages and bytes are those sent and received by the node with most, averaged over the stage. The longest task is planning, in
+real processor time on a busy AMD EPYC server. That node's orders wait meanwhile. Peers are all that a node's
+replicas sent to during the stage.
+
+Then each node takes one order a second, and payment goes down:
+
+| Payment | Calls/s to it from all nodes |
+|---|---|
+| Healthy | 2,000 |
+| Down for 20 s, while orders come | Up to 2,800, falling to 1,100 |
+| Still down, with 20,000 orders waiting and no new ones | 610 to 680 after 3 s |
+| Back, with room for 2,000 calls/s | 3,200 and 2,400, then 1,700 to 2,600 for 16 s. It throttled 3,300 calls, and needed to take 40,000 |
+
+So probes stay under one a second from each node, and the gates find a share of two calls a second without talking to each other.
+A gate that never fell silent, or for under 10 s, does not start low. In the gate's model, 1,000 of those offered such a provider 4.8 and
+2.5 times its capacity in the first two seconds.

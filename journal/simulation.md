@@ -93,3 +93,12 @@ plant in the tests answers at once.
 
 On two cores shared with other work, `SeedsTest` took 46 s and `PlantedBugsTest` 14 s; with more cores, 10 s and 8 s. Turning off
 the optimizing compiler brought the first to 24 s, but the whole module to 190 s, so it stays on.
+
+## The sweeps of release 0.1.0
+
+| Sweep | Commit | Failed |
+|---|---|---|
+| `simulation/run 2000000 100000`: 3.0 million orders, 2.9 million terms | 90629c8 | 2. In 2067131 a node was called drained too soon, which is fixed. In 2019951 the check of P8 was wrong about lent allowance, and now asks for less there |
+| `simulation/run 3000000 20000` | f11d620 | 0 |
+
+No seed lost an order, charged twice or showed a wrong status.

@@ -2,7 +2,7 @@
 
 All three Raft libraries [that we tried](microraft.md) lost committed entries when a replica came back with an empty or old disk:
 A and B commit, A stops, B returns without the entry and elects C. A node can't tell that its disk is old, so each replica asks
-both peers at every start. [docs/storage.md](../docs/storage.md) gives the rule.
+both peers at every start. [docs/cluster.md](../docs/cluster.md) gives the rule.
 
 The price is that a restart while a peer is away blocks that store. Giving an empty disk a new identity would have avoided some
 of that, but it does nothing for an old disk and needs a change of membership. With the gate, both come back under the same node

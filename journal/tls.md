@@ -48,3 +48,20 @@ cores to spare.
   every order. It is 426 now, and the caller logs the cause.
 - The search for secrets found one on its first run. A payment token sent without its quotes came back in the 400, inside the JSON
   parser's own message.
+
+## The runs of release 0.1.0
+
+Up to 8% more CPU on the nodes in three pairs of runs, which is less than two plain runs differed. Each pair ran back to back on a
+busy AMD EPYC guest, with a core for each of three nodes and two for the load and both simulators:
+
+```sh
+TLS=1 WARM_S=40 NODE_CORES="3 4 5" taskset -c 6,7 bench/sale flash 3000 40    # and without TLS=1
+```
+
+| Orders/s | µs of CPU an order: plain, TLS | Median accept, ms | p99 accept, ms |
+|---|---|---|---|
+| 3,000 | 451, 474 | 12.3, 13.9 | 352, 1,761 |
+| 3,000 | 385, 414 | 7.5, 9.1 | 51, 451 |
+| 1,500, for 30 s | 740, 689 | 7.8, 7.1 | 59, 69 |
+
+At 3,000 a second the load itself ran up to 900 ms late at p99, so those tails do not show what the nodes add.

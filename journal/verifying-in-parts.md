@@ -41,3 +41,23 @@ the profile the compiler was 18%, the checks 15%, and compressing and reading sc
 The plan had been to rewrite the checks without streams. They were never the cost, and are as they were.
 
 Not measured: separate machines, and real nodes whose orders no longer fit their memory, which will slow the audit.
+
+## The design and the runs of release 0.1.0
+
+1. Histories are sorted on disk into slices of customers.
+2. The audit walks each customer's whole list at the node that leads it. It reads by id each order that is still moving, until it is
+   at rest, and one in 16 of the others. A 503 is retried for 30 s.
+3. The ledgers are taken after the audit, so that they hold all that it saw, and are sorted into the same slices.
+4. Orders that no list showed, or whose undo is still on its way, are read again with their ledger lines.
+5. Each customer is judged alone.
+
+The number of slices grows with the evidence, so memory stays level. Scratch files go in the histories' folder, and are removed at the end.
+
+| Cluster | Orders | Heap | Time | CPU an order | Scratch |
+|---|---|---|---|---|---|
+| One real node and four simulators, `flash` | 904,111 | 2 GiB | 45 s | 86 µs, and 21 µs at the node | |
+| A stand-in, part 1/4 | 749,994 | 1 GiB | 27 s | 74 µs | 0.3 GB |
+| The same | 7,499,994 | 1 GiB | 157 s | 45 µs | 3.1 GB |
+
+Each is one run, with `verify` and all its servers together on three cores of a shared AMD EPYC. Under 300 MB of heap was live at
+either size. The audit takes longest, and with real nodes they set its pace.

@@ -8,7 +8,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>loyalty</artifactId>
-  <description>The fifth service of docs/new-service.md. It is not part of the product</description>
+  <description>The fifth service of examples/loyalty/README.md. It is not part of the product</description>
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>

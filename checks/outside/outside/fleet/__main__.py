@@ -1,4 +1,4 @@
-"""The outside check on a fleet. docs/guarantees.md says where and when to run each command."""
+"""The outside check on a fleet. checks/outside/README.md says where and when to run each command."""
 
 import argparse
 import asyncio

@@ -31,7 +31,14 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>deploy/*.*</include>
+        <!-- The manual and the journal link to these. -->
+        <include>models/*.*</include>
+        <include>experiments/**/*.md</include>
       </includes>
+      <excludes>
+        <exclude>**/node_modules/**</exclude>
+        <exclude>**/target/**</exclude>
+      </excludes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
     </fileSet>

@@ -250,7 +250,7 @@ final class UpCommand implements Callable<Integer> {
         if (!stale.isEmpty() && !nodeOptions(before.nodeOptions()).equals(before.nodeOptions())) {
             out.printf(
                     "The new settings are stored. To apply them, restart %s one at a time (\"Rolling restart\" in"
-                            + " docs/runbook.md), or all at once: `larkspur down`, then this command again.%n",
+                            + " docs/deploy.md), or all at once: `larkspur down`, then this command again.%n",
                     stale);
         }
     }

@@ -7,7 +7,7 @@ import larkspur.platform.PrivateFiles;
 
 /** What is done with a node's folder as a whole, before its stores are opened. */
 public final class DataFolder {
-    /** The entries that docs/storage.md lists, and the drafts of the small files among them. */
+    /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
             "(layout|cluster|regions|welcome)(\\.new)?|map|storage\\.lock|log|log-damaged|stores|rehearsal";
 

@@ -126,7 +126,7 @@ public record Verifier(
 
     private static List<String> notes(List<History> histories, Gatherer gatherer) {
         List<String> notes = new ArrayList<>();
-        notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/verify.md");
+        notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/testing.md");
         for (History history : histories) {
             if (!history.finished()) {
                 notes.add("The load of " + history.folder().getFileName()

@@ -1,4 +1,4 @@
-/** An example of a fifth service, which docs/new-service.md explains. */
+/** An example of a fifth service, which examples/loyalty/README.md explains. */
 @NullMarked
 package larkspur.loyalty;
 
