@@ -1,7 +1,6 @@
 package larkspur.api;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.transport.BodyBytes;
@@ -22,7 +21,8 @@ final class Call {
     private final RandomGenerator random;
     private final long startNanos;
     private String metricName = RequestMetrics.UNROUTED;
-    private List<String> template = List.of();
+    private int customerIndex;
+    private int idIndex;
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
 
@@ -36,7 +36,8 @@ final class Call {
     Route find(Router router) {
         path = new Segments(exchange.request().path());
         Route route = router.find(exchange.request().method(), path);
-        template = route.segments();
+        customerIndex = route.customerIndex();
+        idIndex = route.idIndex();
         metricName = route.name();
         return route;
     }
@@ -47,7 +48,7 @@ final class Call {
             query = Query.parse(exchange.request().query(), route.parameters());
         }
         if (!query.text("wait").isEmpty()) {
-            metricName += "?wait";
+            metricName = route.waitingName();
         }
     }
 
@@ -60,7 +61,7 @@ final class Call {
         HttpRequest request = exchange.request();
         return OBJECTS_BYTES
                 + request.headers().weightBytes()
-                + 3 * (request.target().length() + request.body().length);
+                + 3 * (request.path().length() + request.query().length() + request.body().length);
     }
 
     Query query() {
@@ -68,11 +69,11 @@ final class Call {
     }
 
     String customer() {
-        return Customers.check(segment("{customer}"));
+        return Customers.check(path.get(customerIndex));
     }
 
     String id() {
-        return segment("{id}");
+        return path.get(idIndex);
     }
 
     /** A body with no content type is taken for JSON. A charset is ignored, as RFC 8259 says. */
@@ -108,10 +109,6 @@ final class Call {
     void respond(int status, Headers headers, BodyBytes body) {
         metrics.record(metricName, status, startNanos);
         exchange.respond(status, headers, body);
-    }
-
-    private String segment(String placeholder) {
-        return path.get(template.indexOf(placeholder));
     }
 
     private static Problem unsupported(String header, String expected, String given) {

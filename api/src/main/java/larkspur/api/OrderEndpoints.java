@@ -17,6 +17,8 @@ import larkspur.transport.Headers;
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
 final class OrderEndpoints {
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+    private static final int OK = 200;
+    private static final int ACCEPTED = 202;
 
     private final Shards shards;
     private final MemoryBudget budget;
@@ -43,7 +45,7 @@ final class OrderEndpoints {
                 .setCustomer(customer)
                 .setIdempotencyKey(key)
                 .setTraceparent(Traceparent.read(call.headers()));
-        return ask(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, reply -> accept(call, reply));
+        return new Question(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, ACCEPTED);
     }
 
     Runnable read(Call call) {
@@ -52,12 +54,7 @@ final class OrderEndpoints {
                 .setOrder(name)
                 .setAfterVersion(call.query().number("after_version", 0, JsonInput.MAX_SAFE_INTEGER, 0));
         Duration wait = call.query().duration("wait", MAX_WAIT);
-        return ask(
-                call,
-                name.getCustomer(),
-                Request.newBuilder().setRead(read),
-                wait,
-                reply -> call.respond(200, Json.HEADERS, json.of(reply.getOrder())));
+        return new Question(call, name.getCustomer(), Request.newBuilder().setRead(read), wait, OK);
     }
 
     Runnable list(Call call) {
@@ -65,46 +62,15 @@ final class OrderEndpoints {
                 .setCustomer(call.customer())
                 .setLimit(call.query().limit())
                 .setCursor(call.query().text("cursor"));
-        return ask(
-                call,
-                list.getCustomer(),
-                Request.newBuilder().setList(list),
-                Duration.ZERO,
-                reply -> call.respond(200, Json.HEADERS, json.of(reply.getOrders())));
+        return new Question(call, list.getCustomer(), Request.newBuilder().setList(list), Duration.ZERO, OK);
     }
 
     /** An operator's action on one order, such as {@code Request.Builder::setReplay}. */
     Route.Endpoint acting(BiFunction<Request.Builder, OrderName, Request.Builder> action) {
         return call -> {
             OrderName name = name(call);
-            return ask(
-                    call,
-                    name.getCustomer(),
-                    action.apply(Request.newBuilder(), name),
-                    Duration.ZERO,
-                    reply -> accept(call, reply));
-        };
-    }
-
-    private Runnable ask(Call call, String customer, Request.Builder request, Duration wait, Consumer<Reply> answer) {
-        return () -> {
-            int bytes = call.weightBytes();
-            if (!(wait.isZero() ? budget.tryHold(customer, bytes) : budget.tryHoldForLong(customer, bytes))) {
-                call.shed(Duration.ZERO);
-                return;
-            }
-            shards.ask(
-                    shards.of(customer),
-                    request,
-                    wait,
-                    problem -> {
-                        budget.release(customer, bytes);
-                        call.fail(problem);
-                    },
-                    reply -> {
-                        budget.release(customer, bytes);
-                        answer.accept(reply);
-                    });
+            return new Question(
+                    call, name.getCustomer(), action.apply(Request.newBuilder(), name), Duration.ZERO, ACCEPTED);
         };
     }
 
@@ -115,10 +81,57 @@ final class OrderEndpoints {
                 .build();
     }
 
-    private void accept(Call call, Reply reply) {
+    private static Headers locating(Reply reply) {
         Order order = reply.getOrder();
         Headers headers =
                 Json.HEADERS.with("location", "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId());
-        call.respond(202, reply.getRepeated() ? headers.with("idempotent-replayed", "true") : headers, json.of(order));
+        return reply.getRepeated() ? headers.with("idempotent-replayed", "true") : headers;
+    }
+
+    /** One request on its way to a shard and back. It is a single object, since each one misses the cache when the answer comes. */
+    private final class Question implements Runnable, Consumer<Cluster.Outcome> {
+        private final Call call;
+        private final String customer;
+        private final Request request;
+        private final Duration wait;
+        private final int status;
+        private final int heldBytes;
+
+        Question(Call call, String customer, Request.Builder request, Duration wait, int status) {
+            this.call = call;
+            this.customer = customer;
+            this.request = request.build();
+            this.wait = wait;
+            this.status = status;
+            this.heldBytes = call.weightBytes();
+        }
+
+        @Override
+        public void run() {
+            if (wait.isZero() ? budget.tryHold(customer, heldBytes) : budget.tryHoldForLong(customer, heldBytes)) {
+                shards.askShardOf(customer, request, wait, this);
+            } else {
+                call.shed(Duration.ZERO);
+            }
+        }
+
+        @Override
+        public void accept(Cluster.Outcome outcome) {
+            budget.release(customer, heldBytes);
+            switch (outcome) {
+                case Cluster.Answered answered -> answer(answered.reply());
+                case Cluster.Undecided undecided -> call.fail(Problem.of(undecided));
+            }
+        }
+
+        private void answer(Reply reply) {
+            if (reply.hasRefusal()) {
+                call.fail(Problem.of(reply.getRefusal()));
+            } else if (request.hasList()) {
+                call.respond(status, Json.HEADERS, json.of(reply.getOrders()));
+            } else {
+                call.respond(status, status == ACCEPTED ? locating(reply) : Json.HEADERS, json.of(reply.getOrder()));
+            }
+        }
     }
 }

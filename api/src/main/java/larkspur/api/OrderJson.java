@@ -1,6 +1,7 @@
 package larkspur.api;
 
-import java.util.List;
+import static larkspur.api.JsonBuffer.fragment;
+
 import java.util.stream.Stream;
 import larkspur.events.PackedBasket;
 import larkspur.events.PackedBasket.Text;
@@ -14,112 +15,99 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.Status;
 import larkspur.transport.BodyBytes;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.ObjectWriteContext;
-import tools.jackson.core.io.SerializedString;
 
-/**
- * Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once, and one generator
- * writes every value, as a document of its own. For one thread.
- */
+/** Writes orders. Every request of a shopper ends here, so the text between the values is encoded only once. For one thread. */
 final class OrderJson {
-    private static final SerializedString ID = text("{'id':");
-    private static final SerializedString CUSTOMER = text(",'customer':");
-    private static final SerializedString VERSION = text(",'version':");
+    private static final byte[] ID = fragment("{'id':");
+    private static final byte[] CUSTOMER = fragment(",'customer':");
+    private static final byte[] VERSION = fragment(",'version':");
     private static final Words<Status> STATUS = new Words<>(Status.class, ",'status':");
     private static final Words<Step> STEP = new Words<>(Step.class, ",'step':");
-    private static final SerializedString REPLAYS = text(",'replays':");
-    private static final SerializedString ATTEMPT = text(",'attempt':");
-    private static final SerializedString NEXT_ATTEMPT_AT = text(",'next_attempt_at':");
-    private static final SerializedString REASON = text(",'reason':");
+    private static final byte[] REPLAYS = fragment(",'replays':");
+    private static final byte[] ATTEMPT = fragment(",'attempt':");
+    private static final byte[] NEXT_ATTEMPT_AT = fragment(",'next_attempt_at':");
+    private static final Words<Reason> REASON = new Words<>(Reason.class, ",'reason':");
     private static final Words<Hold> HOLD = new Words<>(Hold.class, ",'hold':");
     private static final Words<Charge> CHARGE = new Words<>(Charge.class, ",'charge':");
-    private static final SerializedString TRACKING_NUMBER = text(",'tracking_number':");
-    private static final SerializedString TOTAL = text(",'total':");
-    private static final SerializedString CURRENCY = text(",'currency':");
-    private static final SerializedString ACCEPTED_AT = text(",'accepted_at':");
-    private static final SerializedString LINES = text(",'lines':[");
-    private static final SerializedString SKU = text("{'sku':");
-    private static final SerializedString QUANTITY = text(",'quantity':");
-    private static final SerializedString UNIT_PRICE = text(",'unit_price':");
-    private static final SerializedString SHIP_TO_NAME = text("],'ship_to':{'name':");
-    private static final SerializedString LINE1 = text(",'line1':");
-    private static final SerializedString LINE2 = text(",'line2':");
-    private static final SerializedString CITY = text(",'city':");
-    private static final SerializedString REGION = text(",'region':");
-    private static final SerializedString POSTAL_CODE = text(",'postal_code':");
-    private static final SerializedString COUNTRY = text(",'country':");
-    private static final SerializedString HISTORY = text("},'history':[");
+    private static final byte[] TRACKING_NUMBER = fragment(",'tracking_number':");
+    private static final byte[] TOTAL = fragment(",'total':");
+    private static final byte[] CURRENCY = fragment(",'currency':");
+    private static final byte[] ACCEPTED_AT = fragment(",'accepted_at':");
+    private static final byte[] LINES = fragment(",'lines':[");
+    private static final byte[] SKU = fragment("{'sku':");
+    private static final byte[] QUANTITY = fragment(",'quantity':");
+    private static final byte[] UNIT_PRICE = fragment(",'unit_price':");
+    private static final byte[] SHIP_TO_NAME = fragment("],'ship_to':{'name':");
+    private static final byte[] LINE1 = fragment(",'line1':");
+    private static final byte[] LINE2 = fragment(",'line2':");
+    private static final byte[] CITY = fragment(",'city':");
+    private static final byte[] REGION = fragment(",'region':");
+    private static final byte[] POSTAL_CODE = fragment(",'postal_code':");
+    private static final byte[] COUNTRY = fragment(",'country':");
+    private static final byte[] HISTORY = fragment("},'history':[");
     private static final Words<Step> ENTRY_STEP = new Words<>(Step.class, "{'step':");
     private static final Words<Outcome> OUTCOME = new Words<>(Outcome.class, ",'outcome':");
-    private static final SerializedString AT = text(",'at':");
-    private static final SerializedString END_OF_ORDER = text("]}");
-    private static final SerializedString ORDERS = text("{'orders':[");
-    private static final SerializedString NEXT_CURSOR = text("],'next_cursor':");
+    private static final byte[] AT = fragment(",'at':");
+    private static final byte[] END_OF_ORDER = fragment("]}");
+    private static final byte[] ORDERS = fragment("{'orders':[");
+    private static final byte[] NEXT_CURSOR = fragment("],'next_cursor':");
 
-    private final BodyBytes bytes = new BodyBytes();
-    private final JsonGenerator json = Json.FACTORY.createGenerator(ObjectWriteContext.empty(), bytes);
+    private static final byte[] END_OF_PAGE = fragment("}\n");
+
+    private final BodyBytes body = new BodyBytes();
+    private final JsonBuffer json = new JsonBuffer();
     private final Times times = new Times();
     private final PackedBasket basket = new PackedBasket();
-    private final PackedBasket.Sink utf8 = json::writeUTF8String;
+    private final PackedBasket.Sink utf8 = json::string;
 
     /** Empty the result before the next call. */
     BodyBytes of(Order order) {
+        json.clear();
         order(order);
-        return finish();
+        json.raw('\n').writeTo(body);
+        return body;
     }
 
     BodyBytes of(OrderPage page) {
-        json.writeRaw(ORDERS);
+        json.clear().raw(ORDERS);
         for (int i = 0; i < page.getOrdersCount(); i++) {
-            separate(i);
+            json.beforeEntry(i);
             order(page.getOrders(i));
-            // Otherwise the generator's buffer fills at another value each time, and each new place has this code
-            // compiled again.
-            json.flush();
         }
-        textOrNull(NEXT_CURSOR, page.getNextCursor());
-        json.writeRaw('}');
-        return finish();
+        json.raw(NEXT_CURSOR)
+                .stringOrNull(page.getNextCursor())
+                .raw(END_OF_PAGE)
+                .writeTo(body);
+        return body;
     }
 
     private void order(Order order) {
         basket.read(order.getBasket());
-        json.writeRaw(ID).writeString(order.getId());
-        json.writeRaw(CUSTOMER).writeString(order.getCustomer());
-        json.writeRaw(VERSION).writeNumber(order.getVersion());
-        word(STATUS, order.getStatus());
-        word(STEP, order.getStep());
-        json.writeRaw(REPLAYS).writeNumber(order.getReplays());
-        json.writeRaw(ATTEMPT).writeNumber(order.getAttempt());
-        times.write(json.writeRaw(NEXT_ATTEMPT_AT), order.getNextAttemptAt());
-        textOrNull(REASON, order.getReason() == Reason.NO_REASON ? "" : Json.name(order.getReason()));
-        word(HOLD, order.getHold());
-        word(CHARGE, order.getCharge());
-        textOrNull(TRACKING_NUMBER, order.getTrackingNumber());
-        json.writeRaw(TOTAL).writeNumber(order.getTotal());
+        json.raw(ID).string(order.getId());
+        json.raw(CUSTOMER).string(order.getCustomer());
+        json.raw(VERSION).number(order.getVersion());
+        json.raw(STATUS.of(order.getStatus())).raw(STEP.of(order.getStep()));
+        json.raw(REPLAYS).number(order.getReplays());
+        json.raw(ATTEMPT).number(order.getAttempt());
+        times.write(json.raw(NEXT_ATTEMPT_AT), order.getNextAttemptAt());
+        json.raw(REASON.of(order.getReason())).raw(HOLD.of(order.getHold())).raw(CHARGE.of(order.getCharge()));
+        json.raw(TRACKING_NUMBER).stringOrNull(order.getTrackingNumber());
+        json.raw(TOTAL).number(order.getTotal());
         copy(CURRENCY, Text.CURRENCY);
-        times.write(json.writeRaw(ACCEPTED_AT), order.getAcceptedAt());
-        json.writeRaw(LINES);
-        for (int i = 0; i < basket.lines(); i++) {
-            separate(i);
-            line(i);
-        }
+        times.write(json.raw(ACCEPTED_AT), order.getAcceptedAt());
+        lines();
         address();
-        json.writeRaw(HISTORY);
-        for (int i = 0; i < order.getHistoryCount(); i++) {
-            separate(i);
-            historyEntry(order.getHistory(i));
-        }
-        json.writeRaw(END_OF_ORDER);
+        history(order);
     }
 
-    private void line(int line) {
-        json.writeRaw(SKU);
-        basket.sku(line, utf8);
-        json.writeRaw(QUANTITY).writeNumber(basket.quantity(line));
-        json.writeRaw(UNIT_PRICE).writeNumber(basket.unitPrice(line));
-        json.writeRaw('}');
+    private void lines() {
+        json.raw(LINES);
+        for (int i = 0; i < basket.lines(); i++) {
+            json.beforeEntry(i).raw(SKU);
+            basket.sku(i, utf8);
+            json.raw(QUANTITY).number(basket.quantity(i));
+            json.raw(UNIT_PRICE).number(basket.unitPrice(i)).raw('}');
+        }
     }
 
     /** The optional parts are left out rather than null, so that the address equals the one that was sent. */
@@ -137,52 +125,36 @@ final class OrderJson {
         copy(COUNTRY, Text.COUNTRY);
     }
 
-    private void copy(SerializedString before, Text text) {
-        json.writeRaw(before);
+    private void copy(byte[] before, Text text) {
+        json.raw(before);
         basket.give(text, utf8);
     }
 
-    private void historyEntry(HistoryEntry entry) {
-        word(ENTRY_STEP, entry.getStep());
-        word(OUTCOME, entry.getOutcome());
-        times.write(json.writeRaw(AT), entry.getAt());
-        json.writeRaw('}');
-    }
-
-    private <E extends Enum<E>> void word(Words<E> field, E constant) {
-        json.writeRaw(field.of(constant));
-    }
-
-    private void textOrNull(SerializedString before, String value) {
-        json.writeRaw(before).writeString(value.isEmpty() ? null : value);
-    }
-
-    private void separate(int index) {
-        if (index > 0) {
-            json.writeRaw(',');
+    private void history(Order order) {
+        json.raw(HISTORY);
+        for (int i = 0; i < order.getHistoryCount(); i++) {
+            HistoryEntry entry = order.getHistory(i);
+            json.beforeEntry(i).raw(ENTRY_STEP.of(entry.getStep())).raw(OUTCOME.of(entry.getOutcome()));
+            times.write(json.raw(AT), entry.getAt());
+            json.raw('}');
         }
-    }
-
-    private BodyBytes finish() {
-        json.writeRaw('\n').flush();
-        return bytes;
-    }
-
-    private static SerializedString text(String withSingleQuotes) {
-        return new SerializedString(withSingleQuotes.replace('\'', '"'));
+        json.raw(END_OF_ORDER);
     }
 
     /** A field with each of its values. */
-    private record Words<E extends Enum<E>>(List<SerializedString> byOrdinal) {
+    private static final class Words<E extends Enum<E>> {
+        private final byte[][] byOrdinal;
+
         Words(Class<E> type, String before) {
-            this(Stream.of(type.getEnumConstants())
-                    .map(constant -> text(before + "'" + Json.name(constant) + "'"))
-                    .toList());
+            byOrdinal = Stream.of(type.getEnumConstants())
+                    .map(constant -> constant == Reason.NO_REASON ? "null" : "'" + Json.name(constant) + "'")
+                    .map(value -> fragment(before + value))
+                    .toArray(byte[][]::new);
         }
 
         @SuppressWarnings("EnumOrdinal")
-        SerializedString of(E constant) {
-            return byOrdinal.get(constant.ordinal());
+        byte[] of(E constant) {
+            return byOrdinal[constant.ordinal()];
         }
     }
 }

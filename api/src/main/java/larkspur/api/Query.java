@@ -5,25 +5,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A request's query parameters. */
 final class Query {
-    static final Query NONE = new Query(Map.of());
+    static final Query NONE = new Query(List.of(), new String[0]);
 
     private static final int DEFAULT_LIMIT = 20;
     private static final int MAX_LIMIT = 100;
-    private static final Pattern WHOLE_NUMBER = Pattern.compile("\\d{1,18}");
+    /** Any number of this many digits fits a long. */
+    private static final int MAX_DIGITS = 18;
+
     private static final Pattern DURATION = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?) ?(ms|s|m|)");
 
-    private final Map<String, String> values;
+    private final List<String> names;
+    /** In the order of the names, with null for those that are absent. */
+    private final @Nullable String[] values;
 
-    private Query(Map<String, String> values) {
+    private Query(List<String> names, @Nullable String[] values) {
+        this.names = names;
         this.values = values;
     }
 
@@ -32,27 +36,39 @@ final class Query {
         if (raw.isEmpty()) {
             return NONE;
         }
-        Map<String, String> values = new HashMap<>();
-        for (String pair : raw.split("&", -1)) {
-            if (pair.isEmpty()) {
+        @Nullable String[] values = new String[known.size()];
+        for (int start = 0, end; start < raw.length(); start = end + 1) {
+            end = find(raw, '&', start, raw.length());
+            if (end == start) {
                 continue;
             }
-            String[] parts = pair.split("=", 2);
-            String name = decode(parts[0], "query");
-            if (!known.contains(name)) {
+            int equals = find(raw, '=', start, end);
+            String name = decode(raw.substring(start, equals), "query");
+            int index = known.indexOf(name);
+            if (index < 0) {
                 throw Problem.invalid(
                         name,
                         "is not a parameter of this request, which takes "
                                 + (known.isEmpty() ? "none" : String.join(", ", known)));
             }
-            if (values.put(name, parts.length == 1 ? "" : decode(parts[1], name).strip()) != null) {
+            String value = equals == end
+                    ? ""
+                    : decode(raw.substring(equals + 1, end), name).strip();
+            if (values[index] != null) {
                 throw Problem.invalid(name, "is given twice");
             }
+            values[index] = value;
         }
-        return new Query(values);
+        return new Query(known, values);
     }
 
-    static boolean isEncoded(String text) {
+    /** The end stands for "nowhere". */
+    private static int find(String text, char wanted, int start, int end) {
+        int at = text.indexOf(wanted, start, end);
+        return at < 0 ? end : at;
+    }
+
+    private static boolean isEncoded(String text) {
         return text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
     }
 
@@ -66,7 +82,7 @@ final class Query {
 
     /** Empty if it is absent. */
     String text(String name) {
-        return values.getOrDefault(name, "");
+        return valueOr(name, "");
     }
 
     int limit() {
@@ -78,7 +94,7 @@ final class Query {
         if (text.isEmpty()) {
             return absent;
         }
-        long number = WHOLE_NUMBER.matcher(text).matches() ? Long.parseLong(text) : -1;
+        long number = wholeNumber(text);
         if (number < min || number > max) {
             throw Problem.invalid(name, "must be a whole number from " + min + " to " + max);
         }
@@ -105,10 +121,26 @@ final class Query {
 
     /** A flag that is named without a value is set. */
     boolean flag(String name) {
-        return switch (values.getOrDefault(name, "false").toLowerCase(Locale.ROOT)) {
+        return switch (valueOr(name, "false").toLowerCase(Locale.ROOT)) {
             case "", "true", "1" -> true;
             case "false", "0" -> false;
             case String _ -> throw Problem.invalid(name, "must be true or false");
         };
+    }
+
+    private String valueOr(String name, String absent) {
+        int index = names.indexOf(name);
+        String value = index < 0 ? null : values[index];
+        return value == null ? absent : value;
+    }
+
+    /** Negative if the text is anything but a few ASCII digits. */
+    private static long wholeNumber(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (i == MAX_DIGITS || text.charAt(i) < '0' || text.charAt(i) > '9') {
+                return -1;
+            }
+        }
+        return Long.parseLong(text);
     }
 }

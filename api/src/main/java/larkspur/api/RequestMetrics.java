@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import larkspur.api.v1.NodeReport;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 
 /** Counts and times requests. The labels come from the table of routes, never from a caller, so their number is bounded. */
 final class RequestMetrics {
@@ -23,11 +24,9 @@ final class RequestMetrics {
 
     private final Loop loop;
     private final PrometheusMeterRegistry registry;
-    private final Map<Series, Timer> timers = new HashMap<>();
+    private final Map<String, RouteTimers> routes = new HashMap<>();
     private final RecentLatency accepts = new RecentLatency();
     private final RecentLatency reads = new RecentLatency();
-
-    private record Series(String route, int status) {}
 
     RequestMetrics(Loop loop, PrometheusMeterRegistry registry) {
         this.loop = loop;
@@ -40,13 +39,12 @@ final class RequestMetrics {
 
     /** The route is a method, a space and a template. */
     void record(String route, int status, long startNanos) {
-        long now = nowNanos();
-        timers.computeIfAbsent(new Series(route, status), this::register).record(now - startNanos, NANOSECONDS);
-        if (status == 202 && route.equals("POST /v1/customers/{customer}/orders")) {
-            accepts.record(startNanos, now);
-        } else if (status == 200 && route.equals("GET /v1/customers/{customer}/orders/{id}")) {
-            reads.record(startNanos, now);
+        RouteTimers timers = routes.get(route);
+        if (timers == null) {
+            timers = new RouteTimers(route);
+            routes.put(route, timers);
         }
+        timers.record(status, startNanos, nowNanos());
     }
 
     void report(NodeReport.Builder report) {
@@ -60,18 +58,44 @@ final class RequestMetrics {
                 registry.scrape().getBytes(UTF_8));
     }
 
-    private Timer register(Series series) {
-        String[] methodAndPath = series.route().split(" ", 2);
-        return Timer.builder("larkspur.http.requests")
-                .description("Time from a whole request to its answer")
-                .tags(
-                        "method",
-                        methodAndPath[0],
-                        "route",
-                        methodAndPath[1],
-                        "status",
-                        Integer.toString(series.status()))
-                .serviceLevelObjectives(BUCKETS)
-                .register(registry);
+    private @Nullable RecentLatency recentLatency(String route, int status) {
+        if (status == 202 && route.equals("POST /v1/customers/{customer}/orders")) {
+            return accepts;
+        }
+        return status == 200 && route.equals("GET /v1/customers/{customer}/orders/{id}") ? reads : null;
+    }
+
+    /** One route's timer for each status. Nearly every answer has the status of the one before, whose timer is kept at hand. */
+    private final class RouteTimers {
+        private final String route;
+        private final Map<Integer, Timer> byStatus = new HashMap<>();
+        private int lastStatus;
+        private @Nullable Timer last;
+        private @Nullable RecentLatency recent;
+
+        RouteTimers(String route) {
+            this.route = route;
+        }
+
+        void record(int status, long startNanos, long nowNanos) {
+            if (last == null || status != lastStatus) {
+                lastStatus = status;
+                last = byStatus.computeIfAbsent(status, this::register);
+                recent = recentLatency(route, status);
+            }
+            last.record(nowNanos - startNanos, NANOSECONDS);
+            if (recent != null) {
+                recent.record(startNanos, nowNanos);
+            }
+        }
+
+        private Timer register(int status) {
+            String[] methodAndPath = route.split(" ", 2);
+            return Timer.builder("larkspur.http.requests")
+                    .description("Time from a whole request to its answer")
+                    .tags("method", methodAndPath[0], "route", methodAndPath[1], "status", Integer.toString(status))
+                    .serviceLevelObjectives(BUCKETS)
+                    .register(registry);
+        }
     }
 }

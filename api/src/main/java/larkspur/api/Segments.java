@@ -1,39 +1,55 @@
 package larkspur.api;
 
+import java.util.Arrays;
+
 /**
  * The decoded segments of a path, from the empty one before its first slash. A slash at the end makes no difference. Most segments
  * are only compared, so they are not cut out.
  */
 final class Segments {
+    /** As many as the longest route has. */
+    private static final int USUAL_SEGMENTS = 7;
+
     static final Segments NONE = new Segments("");
 
     /** The segments, with one character between each two. */
     private final String text;
 
-    private final int[] ends;
+    private int[] ends = new int[USUAL_SEGMENTS];
+    private int size;
 
     Segments(String path) {
         int length = path.length();
         while (length > 0 && path.charAt(length - 1) == '/') {
             length--;
         }
-        int count = 1;
+        boolean encoded = false;
         for (int i = 0; i < length; i++) {
-            count += path.charAt(i) == '/' ? 1 : 0;
+            char c = path.charAt(i);
+            // The three characters of interest all come before the digits, so most take one comparison.
+            if (c < '0') {
+                encoded |= c == '%' || c == '+';
+                if (c == '/') {
+                    endSegment(i);
+                }
+            }
         }
-        ends = new int[count];
-        for (int i = 0; i < count - 1; i++) {
-            ends[i] = path.indexOf('/', start(i));
+        endSegment(length);
+        text = encoded ? decode(path) : path;
+    }
+
+    private void endSegment(int at) {
+        if (size == ends.length) {
+            ends = Arrays.copyOf(ends, 2 * size);
         }
-        ends[count - 1] = length;
-        text = Query.isEncoded(path) ? decode(path, ends) : path;
+        ends[size++] = at;
     }
 
     /** Moves the ends to where they are in the result. */
-    private static String decode(String path, int[] ends) {
+    private String decode(String path) {
         StringBuilder decoded = new StringBuilder();
         int start = 0;
-        for (int i = 0; i < ends.length; i++) {
+        for (int i = 0; i < size; i++) {
             decoded.append(Query.decode(path.substring(start, ends[i]), "path"));
             start = ends[i] + 1;
             ends[i] = decoded.length();
@@ -43,7 +59,7 @@ final class Segments {
     }
 
     int size() {
-        return ends.length;
+        return size;
     }
 
     String get(int index) {

@@ -35,6 +35,10 @@ final class Shards {
         return Buckets.shardOf(Buckets.of(customer), count());
     }
 
+    void askShardOf(String customer, Request request, Duration wait, Consumer<Cluster.Outcome> callback) {
+        cluster.ask(of(customer), request, wait, callback);
+    }
+
     /** Whatever is not a proper reply goes to {@code failed}. */
     void ask(int shard, Request.Builder request, Duration wait, Consumer<Problem> failed, Consumer<Reply> replied) {
         cluster.ask(shard, request.build(), wait, outcome -> {

@@ -5,33 +5,61 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes times in RFC 3339, to the millisecond. The calendar is consulted only when the minute differs from the last. */
+/** Writes times in RFC 3339, to the millisecond. The calendar is consulted only when the day differs from the last. */
 final class Times {
-    private static final int MINUTE_MILLIS = 60_000;
+    private static final int DAY_MILLIS = 86_400_000;
     private static final int MILLISECOND_DIGITS = 3;
-    /** How far before the end of {@code …:59.999Z} each digit lies, from the last to the first. */
-    private static final int[] DIGITS = {2, 3, 4, 6, 7};
 
-    private final byte[] text = new byte[ITU.MAX_FORMAT_LENGTH];
-    private int length;
-    private long minute = Long.MIN_VALUE;
+    // Where the parts lie in the quoted text.
+    private static final String LAYOUT = "'yyyy-MM-ddTHH:mm:ss.SSSZ'";
+    private static final int HOUR = LAYOUT.indexOf('H');
+    private static final int MINUTE = LAYOUT.indexOf('m');
+    private static final int SECOND = LAYOUT.indexOf('s');
+    private static final int FRACTION = LAYOUT.indexOf('S');
+
+    private final byte[] text = JsonBuffer.fragment(LAYOUT);
+    private long day = Long.MIN_VALUE;
 
     /** Zero is written as null. */
     void write(JsonGenerator json, long epochMillis) {
         if (epochMillis == 0) {
             json.writeNull();
-            return;
+        } else {
+            json.writeRawUTF8String(quoted(epochMillis), 1, text.length - 2);
         }
-        if (minute != Math.floorDiv(epochMillis, MINUTE_MILLIS)) {
-            minute = Math.floorDiv(epochMillis, MINUTE_MILLIS);
-            length = ITU.formatUtc(
-                    Instant.ofEpochMilli(epochMillis).atOffset(ZoneOffset.UTC), MILLISECOND_DIGITS, text, 0);
+    }
+
+    void write(JsonBuffer json, long epochMillis) {
+        if (epochMillis == 0) {
+            json.nullValue();
+        } else {
+            json.raw(quoted(epochMillis));
         }
-        int millis = Math.floorMod(epochMillis, MINUTE_MILLIS);
-        for (int back : DIGITS) {
-            text[length - back] = (byte) ('0' + millis % 10);
-            millis /= 10;
+    }
+
+    private byte[] quoted(long epochMillis) {
+        if (day != Math.floorDiv(epochMillis, DAY_MILLIS)) {
+            startDay(epochMillis);
         }
-        json.writeRawUTF8String(text, 0, length);
+        int millis = (int) (epochMillis - day * DAY_MILLIS);
+        int seconds = millis / 1000;
+        twoDigits(HOUR, seconds / 3600);
+        twoDigits(MINUTE, seconds / 60 % 60);
+        twoDigits(SECOND, seconds % 60);
+        twoDigits(FRACTION, millis % 1000 / 10);
+        text[FRACTION + 2] = (byte) ('0' + millis % 10);
+        return text;
+    }
+
+    private void startDay(long epochMillis) {
+        byte[] formatted = new byte[ITU.MAX_FORMAT_LENGTH];
+        ITU.formatUtc(Instant.ofEpochMilli(epochMillis).atOffset(ZoneOffset.UTC), MILLISECOND_DIGITS, formatted, 0);
+        System.arraycopy(formatted, 0, text, 1, HOUR - 1);
+        day = Math.floorDiv(epochMillis, DAY_MILLIS);
+    }
+
+    private void twoDigits(int at, int value) {
+        text[at] = (byte) ('0' + value / 10);
+        text[at + 1] = (byte) ('0' + value % 10);
     }
 }

@@ -1,0 +1,122 @@
+package larkspur.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import tools.jackson.core.io.JsonStringEncoder;
+import tools.jackson.core.io.NumberOutput;
+
+/**
+ * Builds JSON of a fixed shape from constant fragments and values. The caller supplies the punctuation, so none of a generator's
+ * bookkeeping is needed. Numbers and escapes are still Jackson's. For one thread.
+ */
+public final class JsonBuffer {
+    private static final byte[] NULL = fragment("null");
+    /** Room for an order of a few lines. The buffer grows to the largest document that it has held. */
+    private static final int INITIAL_BYTES = 2048;
+    /** The digits of the lowest long, and its sign. */
+    private static final int MOST_NUMBER_BYTES = 20;
+
+    private static final int QUOTES = 2;
+
+    private byte[] bytes = new byte[INITIAL_BYTES];
+    private int size;
+
+    /** Encodes constant text, in which single quotes stand for double ones. */
+    public static byte[] fragment(String text) {
+        return text.replace('\'', '"').getBytes(US_ASCII);
+    }
+
+    /** Starts the next document. */
+    public JsonBuffer clear() {
+        size = 0;
+        return this;
+    }
+
+    public JsonBuffer raw(byte[] fragment) {
+        System.arraycopy(fragment, 0, room(fragment.length), size, fragment.length);
+        size += fragment.length;
+        return this;
+    }
+
+    public JsonBuffer raw(char punctuation) {
+        room(1)[size++] = (byte) punctuation;
+        return this;
+    }
+
+    /** Writes the comma that comes before every entry of an array but the first. */
+    public JsonBuffer beforeEntry(int index) {
+        return index == 0 ? this : raw(',');
+    }
+
+    public JsonBuffer nullValue() {
+        return raw(NULL);
+    }
+
+    public JsonBuffer number(long value) {
+        size = NumberOutput.outputLong(value, room(MOST_NUMBER_BYTES), size);
+        return this;
+    }
+
+    public JsonBuffer stringOrNull(String text) {
+        return text.isEmpty() ? nullValue() : string(text);
+    }
+
+    public JsonBuffer string(String text) {
+        int length = text.length();
+        byte[] to = room(length + QUOTES);
+        int start = size + 1;
+        for (int i = 0; i < length; i++) {
+            char c = text.charAt(i);
+            if (c > Byte.MAX_VALUE || needsEscape(c)) {
+                byte[] utf8 = text.getBytes(UTF_8);
+                return string(utf8, 0, utf8.length);
+            }
+            to[start + i] = (byte) c;
+        }
+        return enclose(length);
+    }
+
+    public JsonBuffer string(byte[] utf8, int offset, int length) {
+        byte[] to = room(length + QUOTES);
+        int start = size + 1;
+        for (int i = 0; i < length; i++) {
+            byte b = utf8[offset + i];
+            if (needsEscape(b & 0xff)) {
+                byte[] escaped = JsonStringEncoder.getInstance().quoteAsUTF8(new String(utf8, offset, length, UTF_8));
+                return raw('"').raw(escaped).raw('"');
+            }
+            to[start + i] = b;
+        }
+        return enclose(length);
+    }
+
+    public void writeTo(ByteArrayOutputStream out) {
+        out.write(bytes, 0, size);
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    private static boolean needsEscape(int c) {
+        return c < ' ' || c == '"' || c == '\\';
+    }
+
+    /** Puts quotes around the text that has been copied to one byte past the end. */
+    private JsonBuffer enclose(int length) {
+        bytes[size] = '"';
+        bytes[size + 1 + length] = '"';
+        size += length + QUOTES;
+        return this;
+    }
+
+    private byte[] room(int more) {
+        if (more > bytes.length - size) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+        }
+        return bytes;
+    }
+}
