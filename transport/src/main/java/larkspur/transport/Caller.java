@@ -55,7 +55,7 @@ final class Caller extends ByteToMessageDecoder {
         }
         lacksTls = server.identity != null && !Tls.isOn(channel);
         if (in.getInt(in.readerIndex()) == HTTP2_PREFACE) {
-            Http2ServerConnection http2 = new Http2ServerConnection(this, null);
+            Http2ServerConnection http2 = new Http2ServerConnection(this);
             ctx.pipeline().addLast(http2);
             protocol = http2;
         } else {
@@ -108,7 +108,7 @@ final class Caller extends ByteToMessageDecoder {
 
     /** Counts memory that is tied up for this caller, or with a negative number freed. It may close the connection. */
     void hold(long bytes) {
-        if (channel.isOpen()) {
+        if (bytes != 0 && channel.isOpen()) {
             heldBytes += bytes;
             server.hold(bytes);
         }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's HPACK decoder, which is spared a head that is the same as the last. A provider's answers mostly are. Only a head of a few
@@ -13,27 +12,30 @@ import org.jspecify.annotations.Nullable;
 final class HeadDecoder extends DefaultHttp2HeadersDecoder {
     private static final long NONE = 0;
 
+    private final Head head = new Head();
     private long lastReferences = NONE;
-    private @Nullable Http2Headers last;
 
     HeadDecoder(int maxHeadBytes) {
         super(true, maxHeadBytes);
     }
 
-    /** Don't change what it returns. */
+    @Override
+    protected Http2Headers newHeaders() {
+        return head.reset();
+    }
+
+    /** Returns its one {@link Head}. */
     @Override
     public Http2Headers decodeHeaders(int streamId, ByteBuf block) throws Http2Exception {
         long references = references(block);
-        if (last != null && references == lastReferences) {
+        if (references != NONE && references == lastReferences) {
             block.skipBytes(block.readableBytes());
-            return last;
+            return head;
         }
-        last = null;
-        Http2Headers head = super.decodeHeaders(streamId, block);
-        if (references != NONE) {
-            last = head;
-            lastReferences = references;
-        }
+        // A head that fails to decode has overwritten the last.
+        lastReferences = NONE;
+        super.decodeHeaders(streamId, block);
+        lastReferences = references;
         return head;
     }
 

@@ -1,16 +1,16 @@
 package larkspur.transport;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.stream.Collectors.toMap;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,14 +23,17 @@ public final class Headers {
     public static final Headers NONE = new Headers(new AsciiString[0]);
     private static final int TEXT_OVERHEAD_BYTES = 48;
 
-    /** The names of fields whose values differ from one message to the next. */
-    private static final Map<String, AsciiString> VARYING = Stream.of(
-                    ":path", "content-length", "idempotency-key", "location", "traceparent")
-            .collect(toMap(name -> name, AsciiString::cached));
+    /** The names of fields whose values differ from one message to the next. Indexing them would only evict those that repeat. */
+    static final List<AsciiString> VARYING = List.of(
+            PseudoHeaderName.PATH.value(),
+            HttpHeaderNames.CONTENT_LENGTH,
+            AsciiString.cached("idempotency-key"),
+            HttpHeaderNames.LOCATION,
+            AsciiString.cached("traceparent"));
 
     private final AsciiString[] namesAndValues;
 
-    private Headers(AsciiString[] namesAndValues) {
+    Headers(AsciiString[] namesAndValues) {
         this.namesAndValues = namesAndValues;
     }
 
@@ -40,7 +43,7 @@ public final class Headers {
             throw new IllegalArgumentException("the last header has no value");
         }
         AsciiString[] encoded = new AsciiString[namesAndValues.length];
-        Arrays.setAll(encoded, i -> encode(namesAndValues[i]));
+        Arrays.setAll(encoded, i -> i % 2 == 0 ? encodeName(namesAndValues[i]) : encode(namesAndValues[i]));
         return new Headers(encoded);
     }
 
@@ -56,30 +59,28 @@ public final class Headers {
         return new Headers(copy);
     }
 
-    /** Leaves out the pseudo-headers, which come first. The decoder has refused names in upper case. */
-    static Headers copyOf(Http2Headers fields) {
-        AsciiString[] copy = NONE.namesAndValues;
-        int left = fields.size();
-        for (Map.Entry<CharSequence, CharSequence> field : fields) {
-            if (copy.length == 0 && field.getKey().charAt(0) != ':') {
-                copy = new AsciiString[2 * left];
-            }
-            if (copy.length > 0) {
-                copy[copy.length - 2 * left] = AsciiString.of(field.getKey());
-                copy[copy.length - 2 * left + 1] = AsciiString.of(field.getValue());
-            }
-            left--;
-        }
-        return new Headers(copy);
-    }
-
     static AsciiString encode(String text) {
         return new AsciiString(text.getBytes(ISO_8859_1), false);
     }
 
-    /** Indexing such a field would only evict those that do repeat. */
-    static boolean seldomRepeats(CharSequence name) {
-        return VARYING.containsKey(name.toString());
+    private static AsciiString encodeName(String name) {
+        for (int i = 0; i < VARYING.size(); i++) {
+            if (VARYING.get(i).toString().equals(name)) {
+                return VARYING.get(i);
+            }
+        }
+        return encode(name);
+    }
+
+    /** The name's place in {@link #VARYING}, or -1. Names made here are those very objects. */
+    @SuppressWarnings({"ReferenceEquality", "UndefinedEquals"})
+    static int varyingIndex(CharSequence name) {
+        for (int i = 0; i < VARYING.size(); i++) {
+            if (VARYING.get(i) == name) {
+                return i;
+            }
+        }
+        return -1;
     }
 
     /** Names and values in turn. Don't change them. */
@@ -103,8 +104,7 @@ public final class Headers {
     }
 
     public Headers with(String name, String value) {
-        AsciiString known = VARYING.get(name);
-        return with(known != null ? known : encode(name), encode(value));
+        return with(encodeName(name), encode(value));
     }
 
     Headers with(AsciiString name, AsciiString value) {

@@ -11,12 +11,10 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -29,7 +27,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.netty.handler.codec.http2.Http2ServerUpgradeCodec;
+import io.netty.handler.codec.http2.Http2Settings;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -101,8 +99,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         turn.chunksAllowed = head.protocolVersion().equals(HTTP_1_1);
         turn.awaitsContinue = HttpUtil.is100ContinueExpected(head);
         if (caller.server.identity == null && head.headers().containsValue(UPGRADE, "h2c", true)) {
-            turn.upgrade = new DefaultFullHttpRequest(HTTP_1_1, head.method(), target);
-            turn.upgrade.headers().add(head.headers());
+            turn.upgrade = UpgradeSettings.of(head.headers());
         }
         turns.add(turn);
         reading = turn;
@@ -151,22 +148,16 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         caller.channel.config().setAutoRead(discarding || turns.size() < MAX_PIPELINED);
     }
 
-    private boolean upgrade(Turn turn, FullHttpRequest offer) {
-        ChannelHandlerContext ctx = caller.channel.pipeline().context(this);
-        Http2ServerConnection http2 = new Http2ServerConnection(caller, turn.toRequest());
-        Http2ServerUpgradeCodec codec = new Http2ServerUpgradeCodec(http2);
+    private void upgrade(Turn turn, Http2Settings settings) {
         FullHttpResponse switching = new DefaultFullHttpResponse(HTTP_1_1, HttpResponseStatus.SWITCHING_PROTOCOLS);
         switching.headers().add(CONNECTION, UPGRADE).add(UPGRADE, "h2c");
-        if (!codec.prepareUpgradeResponse(ctx, offer, switching.headers())) {
-            return false;
-        }
-        ctx.write(switching);
+        caller.channel.write(switching);
+        Http2ServerConnection http2 = new Http2ServerConnection(caller);
+        http2.upgradeFrom(turn.toRequest(), settings);
         turns.remove().abandon();
-        ctx.pipeline().remove(HttpResponseEncoder.class);
-        codec.upgradeTo(ctx, offer);
         caller.switchTo(http2);
-        ctx.pipeline().remove(this).remove(Decoder.class);
-        return true;
+        caller.channel.pipeline().remove(HttpResponseEncoder.class);
+        caller.channel.pipeline().addLast(http2).remove(this).remove(Decoder.class);
     }
 
     @Override
@@ -239,7 +230,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         boolean started;
 
         @Nullable
-        FullHttpRequest upgrade;
+        Http2Settings upgrade;
 
         @Nullable
         Unreadable refusal;
@@ -259,8 +250,10 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             started = true;
             if (refusal != null) {
                 refuse(refusal);
-            } else if (upgrade == null || turns.size() > 1 || !upgrade(this, upgrade)) {
+            } else if (upgrade == null || turns.size() > 1) {
                 dispatch();
+            } else {
+                upgrade(this, upgrade);
             }
         }
 

@@ -1,20 +1,22 @@
 package larkspur.transport;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
+import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.AUTHORITY;
+import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.METHOD;
+import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.PATH;
+import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.SCHEME;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
-import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
+import java.util.Objects;
 import larkspur.transport.HttpClient.InDoubt;
 import larkspur.transport.HttpClient.NotSent;
 import larkspur.transport.HttpClient.Result;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** HTTP/2 on one connection of a client. A call that has started here is in doubt until the server answers or disowns it. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class Http2ClientConnection extends Http2Endpoint implements ClientConnection {
+final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientConnection {
     private static final int MAX_BLOCKED_BYTES = 256 << 10;
     private static final int PING_AFTER_SECONDS = 2;
     /** Well before a server or a firewall would drop the connection, perhaps under a new call. */
@@ -30,20 +32,19 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
 
     private static final InDoubt TIMED_OUT = new InDoubt("timed out");
     private static final InDoubt NO_STATUS = new InDoubt("the answer has no status");
+    private static final InDoubt RESET = new InDoubt("the server reset the stream");
+    private static final NotSent REFUSED = new NotSent("the server refused the stream");
 
     private final PooledConnection pooled;
     private final Http2Client client;
-    private final Channel channel;
     private final Outflow outflow;
     private final AsciiString authority;
-    private final Http2Connection.PropertyKey callKey = connection().newKey();
     /** Fewer than the open streams once calls have timed out without a reset. */
     private int openCalls;
 
     private int resets;
     private boolean wentAway;
-    private int nextStreamId = 1;
-    private int lastStreamOfServer = Integer.MAX_VALUE;
+    private int maxStreams = Integer.MAX_VALUE;
     /** Nothing has been read since connecting, or since the last call started. */
     private boolean unanswered = true;
 
@@ -53,13 +54,11 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
     private int blockedBytes;
 
     Http2ClientConnection(PooledConnection pooled, Channel channel, Outflow outflow) {
-        super(false, outflow);
+        super(false, channel, outflow);
         this.pooled = pooled;
         this.client = pooled.client;
-        this.channel = channel;
         this.outflow = outflow;
         this.authority = Headers.encode(client.authority);
-        new Events().install();
     }
 
     void open() {
@@ -69,9 +68,7 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
 
     @Override
     public int freeStreams() {
-        return Math.max(
-                0,
-                connection().local().maxActiveStreams() - connection().local().numActiveStreams());
+        return Math.max(0, maxStreams - streams.size());
     }
 
     @Override
@@ -91,25 +88,20 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
 
     @Override
     public void start(Call call, HttpRequest request) {
-        Http2Stream stream;
-        try {
-            stream = connection().local().createStream(nextStreamId, false);
-            nextStreamId += 2;
-        } catch (Http2Exception e) {
-            pooled.retire();
-            client.finish(call, new NotSent("no stream could be opened: " + e.getMessage()));
-            return;
-        }
+        Http2Stream<Call> stream = open(lastStreamId == 0 ? 1 : lastStreamId + 2);
         unanswered = true;
         idleSeconds = 0;
         openCalls++;
         call.connection = this;
-        call.streamId = stream.id();
-        stream.setProperty(callKey, call);
-        boolean hasBody = request.body().length > 0;
-        writeHead(stream, head(request), !hasBody);
-        if (hasBody && !tryWriteBody(stream, request.body())) {
-            queueBody(call, request.body());
+        call.streamId = stream.id;
+        stream.owner = call;
+        byte[] body = request.body();
+        encodeHead(request);
+        sendHead(stream, body.length == 0);
+        if (body.length > 0 && flow.fits(stream, body.length)) {
+            sendAtOnce(stream, body, body.length);
+        } else if (body.length > 0) {
+            queueBody(stream, call, body);
         }
         call.writtenUpTo = outflow.writtenBytes();
         if (call.streamId >= client.lastStreamId) {
@@ -118,29 +110,25 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
     }
 
     /** States a body's length, since a proxy would otherwise pass it on in chunks, which some servers refuse. */
-    private Http2Headers head(HttpRequest request) {
-        Headers fields = request.body().length == 0
-                ? request.headers()
-                : request.headers().with(CONTENT_LENGTH, Headers.encode(Integer.toString(request.body().length)));
-        return ReadOnlyHttp2Headers.clientHeaders(
-                false,
-                HttpMethod.valueOf(request.method()).asciiName(),
-                Headers.encode(client.basePath.isEmpty() ? request.target() : client.basePath + request.target()),
-                (client.tls == null ? HttpScheme.HTTP : HttpScheme.HTTPS).name(),
-                authority,
-                fields.encoded());
+    private void encodeHead(HttpRequest request) {
+        String target = client.basePath.isEmpty() ? request.target() : client.basePath + request.target();
+        heads.begin(METHOD.value(), HttpMethod.valueOf(request.method()).asciiName())
+                .add(PATH.value(), Headers.encode(target))
+                .add(SCHEME.value(), (client.tls == null ? HttpScheme.HTTP : HttpScheme.HTTPS).name())
+                .add(AUTHORITY.value(), authority)
+                .add(request.headers());
+        if (request.body().length > 0) {
+            heads.add(CONTENT_LENGTH, Headers.encode(Integer.toString(request.body().length)));
+        }
     }
 
-    private void queueBody(Call call, byte[] body) {
+    private void queueBody(Http2Stream<Call> stream, Call call, byte[] body) {
         blockedBytes += body.length;
-        writeBody(call.streamId, body).addListener(_ -> {
+        queue(stream, Unpooled.wrappedBuffer(body), true, () -> {
             call.writtenUpTo = outflow.writtenBytes();
             blockedBytes -= body.length;
             pooled.roomChanged();
         });
-        if (blockedBytes >= MAX_BLOCKED_BYTES) {
-            flush(context());
-        }
     }
 
     @Override
@@ -149,7 +137,7 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
         if (call.writtenUpTo > outflow.sentBytes()) {
             pooled.abort("the server is not reading");
         }
-        end(connection().stream(call.streamId), TIMED_OUT);
+        end(Objects.requireNonNull(streams.get(call.streamId)), TIMED_OUT);
     }
 
     @Override
@@ -160,7 +148,7 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext ctx) throws Exception {
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) {
         super.channelWritabilityChanged(ctx);
         pooled.roomChanged();
     }
@@ -188,12 +176,98 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
         if (++silentSeconds > PooledConnection.DEAD_AFTER_SECONDS) {
             pooled.wentSilent();
         } else if (silentSeconds == PING_AFTER_SECONDS) {
-            encoder().writePing(context(), false, 0, context().newPromise());
+            writer.ping(false, 0);
+        }
+    }
+
+    /** Nothing starts before these, which show that the server speaks HTTP/2 and how many streams it takes. */
+    @Override
+    void onSettings(Http2Settings settings) {
+        Long limit = settings.maxConcurrentStreams();
+        if (limit != null) {
+            maxStreams = (int) Math.min(limit, Integer.MAX_VALUE);
+        }
+        pooled.ready();
+    }
+
+    @Override
+    @Nullable
+    Http2Stream<Call> onUnknownStream(int id) throws Http2Exception {
+        return openOrClosed(id);
+    }
+
+    @Override
+    void onHead(Http2Stream<Call> stream, Head head, boolean last) {
+        Call call = stream.owner;
+        if (call != null) {
+            goOn(stream, call, client.answers.begin(call, head.statusCode(), head.fields()), last);
+        }
+    }
+
+    @Override
+    void onBody(Http2Stream<Call> stream, ByteBuf piece, boolean last) {
+        Call call = stream.owner;
+        if (call != null) {
+            goOn(stream, call, stream.headRead ? client.answers.append(call, piece) : NO_STATUS, last);
+        }
+    }
+
+    /** RFC 9113, section 8.7: a stream that is refused was not processed. */
+    @Override
+    void onReset(Http2Stream<Call> stream, long errorCode) {
+        finish(stream, errorCode == Http2Error.REFUSED_STREAM.code() && !hasAnswer(stream) ? REFUSED : RESET);
+    }
+
+    /** Nor was one that lies past a GOAWAY. */
+    @Override
+    void onGoAway(int lastStreamOfServer, long errorCode) {
+        if (errorCode == Http2Error.NO_ERROR.code() && lastStreamOfServer < Integer.MAX_VALUE && !wentAway) {
+            wentAway = true;
+            pooled.address.wentAwayAfter((lastStreamOfServer + 1) / 2);
+        }
+        pooled.retire();
+        for (Http2Stream<Call> stream : streams.after(lastStreamOfServer)) {
+            if (!hasAnswer(stream)) {
+                finish(stream, REFUSED);
+            }
+            close(stream);
+        }
+    }
+
+    @Override
+    void onClosed(Http2Stream<Call> stream) {
+        if (stream.owner != null) {
+            finish(stream, new InDoubt(channel.isOpen() ? "the stream was closed" : pooled.closeCause()));
+        }
+    }
+
+    @Override
+    void onInputRead() {
+        pooled.roomChanged();
+    }
+
+    @Override
+    void goAway(Http2Error error) {
+        writer.goAway(0, error);
+    }
+
+    /** A part of the answer has been read, or has failed. */
+    private void goOn(Http2Stream<Call> stream, Call call, @Nullable InDoubt failure, boolean last) {
+        if (failure != null) {
+            end(stream, failure);
+        } else if (last && !stream.headRead) {
+            end(stream, NO_STATUS);
+        } else if (last) {
+            detach(stream);
+            if (stream.sending) {
+                cancel(stream);
+            }
+            pooled.answered(call, Objects.requireNonNull(call.answer));
         }
     }
 
     /** Gives up on a stream that is still open. */
-    private void end(Http2Stream stream, Result result) {
+    private void end(Http2Stream<Call> stream, Result result) {
         Call call = detach(stream);
         cancel(stream);
         if (call != null) {
@@ -202,10 +276,10 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
     }
 
     /** Past the limit on resets a stream is left to end with its connection, unless some of its request could still leave. */
-    private void cancel(Http2Stream stream) {
-        if (resets < client.limits.resets() || stream.state().localSideOpen()) {
+    private void cancel(Http2Stream<Call> stream) {
+        if (resets < client.limits.resets() || stream.sending) {
             resets++;
-            reset(stream.id());
+            reset(stream, Http2Error.CANCEL);
         }
         if (resets >= client.limits.resets()) {
             pooled.retire();
@@ -213,104 +287,23 @@ final class Http2ClientConnection extends Http2Endpoint implements ClientConnect
         pooled.roomChanged();
     }
 
-    private @Nullable Call detach(Http2Stream stream) {
-        Call call = stream.removeProperty(callKey);
+    private void finish(Http2Stream<Call> stream, Result result) {
+        Call call = detach(stream);
         if (call != null) {
+            client.finish(call, result);
+        }
+    }
+
+    private @Nullable Call detach(Http2Stream<Call> stream) {
+        Call call = stream.owner;
+        if (call != null) {
+            stream.owner = null;
             openCalls--;
         }
         return call;
     }
 
-    private final class Events extends Listener {
-        @Override
-        public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
-            // Nothing starts before these, which show that the server speaks HTTP/2 and how many streams it takes.
-            pooled.ready();
-        }
-
-        @Override
-        void onHead(Http2Stream stream, Http2Headers head, boolean last) {
-            Call call = stream.getProperty(callKey);
-            if (call == null) {
-                return;
-            }
-            if (call.answer == null || call.answer.status() < 200) {
-                int status = head.getInt(Http2Headers.PseudoHeaderName.STATUS.value(), 0);
-                InDoubt failure = client.answers.begin(call, status, Headers.copyOf(head));
-                if (failure != null) {
-                    end(stream, failure);
-                    return;
-                }
-            }
-            if (last) {
-                answered(stream, call);
-            }
-        }
-
-        @Override
-        void onBody(Http2Stream stream, ByteBuf data, boolean last) {
-            Call call = stream.getProperty(callKey);
-            if (call == null) {
-                return;
-            }
-            InDoubt failure = call.answer == null ? NO_STATUS : client.answers.append(call, data);
-            if (failure != null) {
-                end(stream, failure);
-            } else if (last) {
-                answered(stream, call);
-            }
-        }
-
-        private void answered(Http2Stream stream, Call call) {
-            Call.Answer answer = call.answer;
-            if (answer == null || answer.status() < 200) {
-                end(stream, NO_STATUS);
-                return;
-            }
-            detach(stream);
-            if (stream.state().localSideOpen()) {
-                cancel(stream);
-            }
-            pooled.answered(call, answer);
-        }
-
-        @Override
-        public void onRstStreamRead(ChannelHandlerContext ctx, int streamId, long code) {
-            closed(
-                    connection().stream(streamId),
-                    code == Http2Error.REFUSED_STREAM.code(),
-                    "the server reset the stream");
-        }
-
-        @Override
-        public void onGoAwayRead(ChannelHandlerContext ctx, int lastStreamId, long code, ByteBuf debugData) {
-            lastStreamOfServer = Math.min(lastStreamOfServer, lastStreamId);
-            if (code == Http2Error.NO_ERROR.code() && lastStreamId < Integer.MAX_VALUE && !wentAway) {
-                wentAway = true;
-                pooled.address.wentAwayAfter((lastStreamId + 1) / 2);
-            }
-            pooled.retire();
-        }
-
-        @Override
-        public void onStreamClosed(Http2Stream stream) {
-            closed(
-                    stream,
-                    stream.id() > lastStreamOfServer,
-                    channel.isOpen() ? "the stream was closed" : pooled.closeCause());
-            pooled.roomChanged();
-        }
-
-        /** RFC 9113, section 8.7: a stream that is refused, or lies past a GOAWAY, was not processed. */
-        private void closed(Http2Stream stream, boolean disowned, String cause) {
-            Call call = detach(stream);
-            if (call != null) {
-                client.finish(
-                        call,
-                        disowned && call.answer == null
-                                ? new NotSent("the server refused the stream")
-                                : new InDoubt(cause));
-            }
-        }
+    private static boolean hasAnswer(Http2Stream<Call> stream) {
+        return stream.owner != null && stream.owner.answer != null;
     }
 }

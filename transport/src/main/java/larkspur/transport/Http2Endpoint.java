@@ -1,184 +1,391 @@
 package larkspur.transport;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.CONNECTION_STREAM_ID;
+import static io.netty.handler.codec.http2.Http2Error.PROTOCOL_ERROR;
+import static io.netty.handler.codec.http2.Http2Exception.connectionError;
+import static io.netty.handler.codec.http2.Http2Exception.streamError;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2ConnectionDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2ConnectionEncoder;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
-import io.netty.handler.codec.http2.Http2Connection;
-import io.netty.handler.codec.http2.Http2ConnectionEncoder;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
-import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * What both ends of an HTTP/2 connection share. The codec is put together by hand because Netty's builder adds guards that
- * close a connection after 200 resets, and here every timeout is a reset.
+ * What both ends of an HTTP/2 connection share (RFC 9113). Netty reads the frames and their heads. The states of streams, the windows
+ * and the errors are kept here, since Netty's take nine objects for each stream. Only a client opens streams, and priorities are ignored.
+ *
+ * @param <T> what a stream carries
  */
 @SuppressWarnings("FutureReturnValueIgnored")
-abstract class Http2Endpoint extends Http2ConnectionHandler {
+abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     static final int MAX_HEAD_BYTES = 16 << 10;
     static final int MAX_STREAMS = 100_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Http2Endpoint.class);
 
     // Bytes are consumed as they arrive, so a window bounds no memory. A wide one saves updates and stalls.
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 64 << 20;
+    /** Where a frame's type lies in its header. The flags follow. */
+    private static final int TYPE_OFFSET = 3;
 
-    private final PackingFrameWriter frames;
-    private @Nullable ChannelHandlerContext context;
+    final Channel channel;
+    final StreamTable<T> streams = new StreamTable<>();
+    final HeadEncoder heads = new HeadEncoder();
+    final Http2Writer writer;
+    final FlowControl flow;
 
-    Http2Endpoint(boolean server, Outflow outflow) {
-        this(server, new PackingFrameWriter(outflow));
+    /** The highest that the client has used. A higher one is idle, and a lower one that is not in the table is closed. */
+    int lastStreamId;
+
+    private final boolean server;
+    private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(new HeadDecoder(MAX_HEAD_BYTES));
+    private final Listener listener = new Listener();
+    private boolean prefaceRead;
+    private boolean goodbyeSent;
+    private int bytesToGiveBack;
+
+    Http2Endpoint(boolean server, Channel channel, Outflow outflow) {
+        this.server = server;
+        this.channel = channel;
+        this.writer = new Http2Writer(outflow);
+        this.flow = new FlowControl(channel, writer);
+        outflow.beforeClose(() -> sayGoodbye(Http2Error.NO_ERROR));
     }
 
-    private Http2Endpoint(boolean server, PackingFrameWriter frames) {
-        Http2ConnectionEncoder encoder = new DefaultHttp2ConnectionEncoder(newConnection(server), frames);
-        Http2Settings settings = server ? new Http2Settings() : new Http2Settings().pushEnabled(false);
-        super(
-                new DefaultHttp2ConnectionDecoder(
-                        encoder.connection(), encoder, new DefaultHttp2FrameReader(new HeadDecoder(MAX_HEAD_BYTES))),
-                encoder,
-                settings.maxConcurrentStreams(MAX_STREAMS)
-                        .initialWindowSize(STREAM_WINDOW_BYTES)
-                        .maxHeaderListSize(MAX_HEAD_BYTES));
-        this.frames = frames;
-        gracefulShutdownTimeoutMillis(0);
-    }
+    /** The peer's settings have been applied. */
+    abstract void onSettings(Http2Settings settings);
 
-    private static Http2Connection newConnection(boolean server) {
-        Http2Connection connection = new DefaultHttp2Connection(server);
-        connection.remote().maxActiveStreams(MAX_STREAMS);
-        connection
-                .remote()
-                .flowController(
-                        new DefaultHttp2RemoteFlowController(connection, new UniformStreamByteDistributor(connection)));
-        return connection;
+    /** A head has come for a stream that is not open. Returns the stream if it now is, and null to discard the head. */
+    abstract @Nullable Http2Stream<T> onUnknownStream(int id) throws Http2Exception;
+
+    /** Trailers don't come here. The head is valid only during the call. */
+    abstract void onHead(Http2Stream<T> stream, Head head, boolean last);
+
+    abstract void onBody(Http2Stream<T> stream, ByteBuf piece, boolean last);
+
+    /** Comes once for each stream, however it ends. */
+    abstract void onClosed(Http2Stream<T> stream);
+
+    /** The bytes at hand have been decoded. */
+    abstract void onInputRead();
+
+    /** Sends the last GOAWAY, which names the streams that may have been acted on. */
+    abstract void goAway(Http2Error error);
+
+    /** The stream closes next. */
+    void onReset(Http2Stream<T> stream, long errorCode) {}
+
+    void onGoAway(int lastStreamOfPeer, long errorCode) {}
+
+    /** An error of a closed stream needs no answer. Servers close a connection that resets too often. */
+    void onStreamError(Http2Exception.StreamException error) throws Http2Exception {
+        Http2Stream<T> stream = openOrClosed(error.streamId());
+        if (stream != null) {
+            reset(stream, error.error());
+        }
     }
 
     /** The channel is connected by now, so this sends the preface. */
     @Override
-    public void handlerAdded(ChannelHandlerContext ctx) throws Exception {
-        context = ctx;
-        super.handlerAdded(ctx);
-        decoder().flowController().incrementWindowSize(connection().connectionStream(), CONNECTION_WINDOW_BYTES);
+    public final void handlerAdded(ChannelHandlerContext ctx) {
+        if (!server) {
+            writer.clientPreface();
+        }
+        Http2Settings settings = server ? new Http2Settings() : new Http2Settings().pushEnabled(false);
+        writer.settings(settings.maxConcurrentStreams(MAX_STREAMS)
+                .initialWindowSize(STREAM_WINDOW_BYTES)
+                .maxHeaderListSize(MAX_HEAD_BYTES));
+        writer.windowUpdate(CONNECTION_STREAM_ID, CONNECTION_WINDOW_BYTES);
+    }
+
+    @Override
+    protected final void decode(ChannelHandlerContext ctx, ByteBuf in, List<Object> out) {
+        try {
+            if (!goodbyeSent && (prefaceRead || readPreface(in))) {
+                readFrames(ctx, in);
+            }
+        } catch (Http2Exception error) {
+            LOG.debug("Closing the connection with {}: {}", channel.remoteAddress(), error.error());
+            sayGoodbye(error.error());
+            ctx.close();
+        }
+        if (goodbyeSent) {
+            in.skipBytes(in.readableBytes());
+        }
+        flow.sendQueued();
+        onInputRead();
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) {
+        flow.sendQueued();
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext ctx) throws Exception {
+        super.channelInactive(ctx);
+        streams.after(0).forEach(this::close);
+        reader.close();
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext ctx, Throwable cause) {
-        if (cause.getCause() instanceof Http2Exception) {
-            onError(ctx, false, cause);
-        } else {
-            Sockets.closeOnError(ctx, cause);
+        Sockets.closeOnError(ctx, cause);
+    }
+
+    final Http2Stream<T> open(int id) {
+        Http2Stream<T> stream = new Http2Stream<>(id, flow.firstStreamWindow());
+        streams.add(stream);
+        lastStreamId = id;
+        return stream;
+    }
+
+    final void apply(Http2Settings settings) throws Http2Exception {
+        Long tableBytes = settings.headerTableSize();
+        if (tableBytes != null) {
+            heads.limitTable(tableBytes);
+        }
+        Integer windowBytes = settings.initialWindowSize();
+        if (windowBytes != null) {
+            flow.setFirstStreamWindow(windowBytes, streams);
         }
     }
 
-    /** Frames that crossed a reset are discarded. Netty would answer each with another reset. */
-    @Override
-    protected void onStreamError(
-            ChannelHandlerContext ctx, boolean outbound, Throwable cause, Http2Exception.StreamException error) {
-        if (error.error() != Http2Error.STREAM_CLOSED || connection().stream(error.streamId()) != null) {
-            super.onStreamError(ctx, outbound, cause, error);
+    /** Sends what {@link #heads} holds. */
+    final void sendHead(Http2Stream<T> stream, boolean last) {
+        writer.head(stream.id, heads, last);
+        stream.sending = !last;
+        closeIfEnded(stream);
+    }
+
+    /** The body is the start of the array, and {@link FlowControl#fits}. */
+    final void sendAtOnce(Http2Stream<T> stream, byte[] bytes, int length) {
+        flow.sendAtOnce(stream, bytes, length);
+        closeIfEnded(stream);
+    }
+
+    /** The task runs once flow control has let the bytes pass, or the stream has closed. */
+    final void queue(Http2Stream<T> stream, ByteBuf bytes, boolean last, Runnable done) {
+        flow.queue(stream, bytes, last, () -> {
+            done.run();
+            closeIfEnded(stream);
+        });
+    }
+
+    final void reset(Http2Stream<T> stream, Http2Error error) {
+        if (stream.sending || stream.receiving) {
+            sendReset(stream.id, error);
+        }
+        close(stream);
+    }
+
+    void sendReset(int streamId, Http2Error error) {
+        writer.reset(streamId, error);
+    }
+
+    /** Drops whatever of the stream's body has not passed flow control. */
+    final void close(Http2Stream<T> stream) {
+        if (streams.remove(stream)) {
+            stream.sending = false;
+            stream.receiving = false;
+            onClosed(stream);
+            flow.release(stream);
         }
     }
 
-    final ChannelHandlerContext context() {
-        return Objects.requireNonNull(context);
+    /** Null if the stream is closed. Its frames may have crossed a reset, and are discarded. */
+    final @Nullable Http2Stream<T> openOrClosed(int id) throws Http2Exception {
+        Http2Stream<T> stream = streams.get(id);
+        if (stream == null && (id > lastStreamId || id % 2 == 0)) {
+            throw connectionError(PROTOCOL_ERROR, "Stream %d was never opened", id);
+        }
+        return stream;
     }
 
-    /** A head follows no body, so it need not pass flow control. */
-    final void writeHead(Http2Stream stream, Http2Headers head, boolean last) {
-        frames.writeHead(stream.id(), head, last);
-        stream.headersSent(false);
-        if (last) {
-            closeStreamLocal(stream, context().newSucceededFuture());
+    private void closeIfEnded(Http2Stream<T> stream) {
+        if (!stream.sending && !stream.receiving) {
+            close(stream);
         }
     }
 
-    /** Completes once flow control has let the bytes pass. */
-    final ChannelFuture writeBody(int streamId, ByteBuf bytes, boolean last) {
-        return encoder()
-                .writeData(context(), streamId, bytes, 0, last, context().newPromise());
-    }
-
-    final ChannelFuture writeBody(int streamId, byte[] whole) {
-        return writeBody(streamId, Unpooled.wrappedBuffer(whole), true);
-    }
-
-    /** Writes a body at once, sparing it flow control's queue, if it is small and fits both windows. */
-    final boolean tryWriteBody(Http2Stream stream, byte[] whole) {
-        boolean fits = fits(stream, whole.length);
-        if (fits) {
-            writeFittingBody(stream, whole, whole.length);
+    private void sayGoodbye(Http2Error error) {
+        if (!goodbyeSent && channel.isActive()) {
+            goAway(error);
         }
-        return fits;
+        goodbyeSent = true;
     }
 
-    final boolean fits(Http2Stream stream, int bodyBytes) {
-        Http2RemoteFlowController windows = encoder().flowController();
-        int window = Math.min(windows.windowSize(connection().connectionStream()), windows.windowSize(stream));
-        // A stream is writable only while the windows hold all that is queued, so this starves no queued body.
-        return bodyBytes <= Math.min(Outflow.PACK_BYTES, window) && windows.isWritable(stream);
+    /** Section 3.4: a client begins with a fixed text, and then both sides with their settings. */
+    private boolean readPreface(ByteBuf in) throws Http2Exception {
+        ByteBuf text = server ? Http2CodecUtil.connectionPrefaceBuf() : Unpooled.EMPTY_BUFFER;
+        int length = text.readableBytes();
+        if (!ByteBufUtil.equals(in, in.readerIndex(), text, 0, Math.min(length, in.readableBytes()))) {
+            throw connectionError(PROTOCOL_ERROR, "The preface is wrong");
+        }
+        int type = in.readerIndex() + length + TYPE_OFFSET;
+        if (type + 1 >= in.writerIndex()) {
+            return false;
+        }
+        if (in.getByte(type) != Http2FrameTypes.SETTINGS || (in.getByte(type + 1) & Http2Flags.ACK) != 0) {
+            throw connectionError(PROTOCOL_ERROR, "The first frame is not SETTINGS");
+        }
+        in.skipBytes(length);
+        prefaceRead = true;
+        return true;
     }
 
-    /** The body is the start of the array. */
-    final void writeFittingBody(Http2Stream stream, byte[] bytes, int length) {
-        Http2RemoteFlowController windows = encoder().flowController();
+    /** After an error of one stream the reader has skipped its frame, and the decoder calls again for the rest. */
+    private void readFrames(ChannelHandlerContext ctx, ByteBuf in) throws Http2Exception {
         try {
-            windows.incrementWindowSize(connection().connectionStream(), -length);
-            if (stream.state().remoteSideOpen()) {
-                windows.incrementWindowSize(stream, -length);
-            }
-        } catch (Http2Exception e) {
-            throw new IllegalStateException("A window can't overflow by shrinking", e);
+            reader.readFrame(ctx, in, listener);
+        } catch (Http2Exception.StreamException error) {
+            onStreamError(error);
         }
-        frames.writeWholeBody(stream.id(), bytes, length);
-        closeStreamLocal(stream, context().newSucceededFuture());
     }
 
-    final void reset(int streamId) {
-        resetStream(context(), streamId, Http2Error.CANCEL.code(), context().newPromise());
+    private void readHead(int id, Head head, boolean last) throws Http2Exception {
+        Http2Stream<T> stream = streams.get(id);
+        if (stream == null && (stream = onUnknownStream(id)) == null) {
+            return;
+        }
+        if (stream.headRead) {
+            if (stream.receiving && (!last || head.hasPseudoHeaders())) {
+                throw streamError(id, PROTOCOL_ERROR, "A second head is not trailers");
+            }
+            readBody(stream, Unpooled.EMPTY_BUFFER, last);
+            return;
+        }
+        stream.headRead = server || head.statusCode() >= 200;
+        stream.statedBodyBytes = head.contentLength();
+        receive(stream, 0, last);
+        onHead(stream, head, last);
+        closeIfEnded(stream);
     }
 
-    /** Hears a connection's frames and the closing of its streams. Priorities are ignored. */
-    abstract class Listener extends Http2EventAdapter {
-        abstract void onHead(Http2Stream stream, Http2Headers head, boolean last);
+    private void readBody(Http2Stream<T> stream, ByteBuf piece, boolean last) throws Http2Exception {
+        receive(stream, piece.readableBytes(), last);
+        onBody(stream, piece, last);
+        closeIfEnded(stream);
+    }
 
-        abstract void onBody(Http2Stream stream, ByteBuf piece, boolean last);
+    /** Section 8.1.1. An answer to HEAD, or one that says "not modified", states a length and has no body. */
+    private void receive(Http2Stream<T> stream, int bodyBytes, boolean last) throws Http2Exception {
+        if (!stream.receiving) {
+            throw streamError(stream.id, Http2Error.STREAM_CLOSED, "The peer had ended the stream");
+        }
+        long received = stream.receivedBodyBytes + bodyBytes;
+        boolean cutShort = last && received < stream.statedBodyBytes && (server || received > 0);
+        if (cutShort || (stream.statedBodyBytes != Head.NO_LENGTH && received > stream.statedBodyBytes)) {
+            throw streamError(stream.id, PROTOCOL_ERROR, "The body is not as long as stated");
+        }
+        stream.receivedBodyBytes = received;
+        stream.receiving = !last;
+    }
 
-        final void install() {
-            decoder().frameListener(this);
-            connection().addListener(this);
+    /** A window is given back once half is used, which ordinary messages never do to a stream's. */
+    private int giveBack(int streamId, int bytes, int windowBytes) {
+        if (bytes < windowBytes / 2) {
+            return bytes;
+        }
+        writer.windowUpdate(streamId, bytes);
+        return 0;
+    }
+
+    private final class Listener extends Http2FrameAdapter {
+        @Override
+        public void onHeadersRead(ChannelHandlerContext ctx, int id, Http2Headers head, int padding, boolean last)
+                throws Http2Exception {
+            readHead(id, (Head) head, last);
         }
 
         @Override
-        public final void onHeadersRead(
+        public void onHeadersRead(
                 ChannelHandlerContext ctx,
-                int streamId,
+                int id,
                 Http2Headers head,
                 int dependency,
                 short weight,
                 boolean exclusive,
                 int padding,
-                boolean last) {
-            onHead(connection().stream(streamId), head, last);
+                boolean last)
+                throws Http2Exception {
+            readHead(id, (Head) head, last);
+        }
+
+        /** The connection's window counts the frames of closed streams too. */
+        @Override
+        public int onDataRead(ChannelHandlerContext ctx, int id, ByteBuf data, int padding, boolean last)
+                throws Http2Exception {
+            int bytes = data.readableBytes() + padding;
+            bytesToGiveBack = giveBack(CONNECTION_STREAM_ID, bytesToGiveBack + bytes, CONNECTION_WINDOW_BYTES);
+            Http2Stream<T> stream = openOrClosed(id);
+            if (stream != null) {
+                readBody(stream, data, last);
+                if (stream.receiving) {
+                    stream.bytesToGiveBack = giveBack(id, stream.bytesToGiveBack + bytes, STREAM_WINDOW_BYTES);
+                }
+            }
+            return bytes;
         }
 
         @Override
-        public final int onDataRead(ChannelHandlerContext ctx, int streamId, ByteBuf data, int padding, boolean last) {
-            onBody(connection().stream(streamId), data, last);
-            return data.readableBytes() + padding;
+        public void onRstStreamRead(ChannelHandlerContext ctx, int id, long errorCode) throws Http2Exception {
+            Http2Stream<T> stream = openOrClosed(id);
+            if (stream != null) {
+                onReset(stream, errorCode);
+                close(stream);
+            }
+        }
+
+        @Override
+        public void onWindowUpdateRead(ChannelHandlerContext ctx, int id, int bytes) throws Http2Exception {
+            if (id == CONNECTION_STREAM_ID) {
+                flow.widenConnection(bytes);
+                return;
+            }
+            Http2Stream<T> stream = openOrClosed(id);
+            if (stream != null) {
+                flow.widen(stream, bytes);
+            }
+        }
+
+        @Override
+        public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) throws Http2Exception {
+            apply(settings);
+            writer.settingsAck();
+            onSettings(settings);
+        }
+
+        @Override
+        public void onPingRead(ChannelHandlerContext ctx, long data) {
+            writer.ping(true, data);
+        }
+
+        @Override
+        public void onGoAwayRead(ChannelHandlerContext ctx, int lastStreamOfPeer, long errorCode, ByteBuf debugData) {
+            onGoAway(lastStreamOfPeer, errorCode);
+        }
+
+        @Override
+        public void onPushPromiseRead(ChannelHandlerContext ctx, int id, int promised, Http2Headers head, int padding)
+                throws Http2Exception {
+            throw connectionError(PROTOCOL_ERROR, "Pushing is off");
         }
     }
 }

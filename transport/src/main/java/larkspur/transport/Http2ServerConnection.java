@@ -2,49 +2,56 @@ package larkspur.transport;
 
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.DATE;
-import static io.netty.handler.codec.http.HttpHeaderNames.EXPECT;
 import static io.netty.handler.codec.http2.Http2CodecUtil.HTTP_UPGRADE_STREAM_ID;
+import static io.netty.handler.codec.http2.Http2Headers.PseudoHeaderName.STATUS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
-import io.netty.handler.codec.http2.Http2Stream;
-import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import io.netty.util.AsciiString;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A server's side of HTTP/2. */
-@SuppressWarnings("FutureReturnValueIgnored")
-final class Http2ServerConnection extends Http2Endpoint implements Caller.Protocol {
+/** A server's side of HTTP/2. It acts on no request that it has refused, or that lies past its GOAWAY. */
+final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.StreamExchange>
+        implements Caller.Protocol {
     /** A repeated request packs into a dozen bytes, so the limit on a turn's bytes would let in enough to stall the loop. */
     private static final int REQUESTS_IN_A_TURN = 1000;
 
     private final Caller caller;
-    private final Http2Connection.PropertyKey exchangeKey = connection().newKey();
-    /** Those whose request has not ended. */
+    /** Those whose request has not ended, apart from the newest. */
     private final Chain<StreamExchange> reading = new Chain<>();
+    /** Its body is nearly always the next frame, so it is timed and counted only if something else comes first. */
+    private @Nullable StreamExchange newest;
 
     private @Nullable HttpRequest upgradeRequest;
     private int requestsInTurn;
+    private int lastStreamToServe = Integer.MAX_VALUE;
+    private int highestReset;
 
-    /** The request that asked for an upgrade, if one did, is handled once the client's settings have come. */
-    Http2ServerConnection(Caller caller, @Nullable HttpRequest upgradeRequest) {
-        super(true, caller.outflow);
+    Http2ServerConnection(Caller caller) {
+        super(true, caller.channel, caller.outflow);
         this.caller = caller;
-        this.upgradeRequest = upgradeRequest;
-        new Events().install();
+    }
+
+    /** The request that asked for an upgrade is handled once the client's preface has come. */
+    void upgradeFrom(HttpRequest request, Http2Settings settings) {
+        upgradeRequest = request;
+        lastStreamId = HTTP_UPGRADE_STREAM_ID;
+        try {
+            apply(settings);
+        } catch (Http2Exception e) {
+            throw new IllegalStateException("Valid settings apply while no stream is open", e);
+        }
     }
 
     @Override
-    public void channelWritabilityChanged(ChannelHandlerContext ctx) throws Exception {
-        ctx.channel().config().setAutoRead(ctx.channel().isWritable());
+    public void channelWritabilityChanged(ChannelHandlerContext ctx) {
+        channel.config().setAutoRead(channel.isWritable());
         super.channelWritabilityChanged(ctx);
     }
 
@@ -56,37 +63,8 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
 
     /** The buffer in hand is still decoded. The next is read after other connections and timers have had their turn. */
     private void endTurn() {
-        caller.channel.config().setAutoRead(false);
-        caller.server.loop.execute(() -> caller.channel.config().setAutoRead(caller.channel.isWritable()));
-    }
-
-    @Override
-    protected void handleServerHeaderDecodeSizeError(ChannelHandlerContext ctx, Http2Stream stream) {
-        if (stream.getProperty(exchangeKey) == null) {
-            new StreamExchange(stream, "GET", "", Headers.NONE).refuse(Unreadable.HEAD_TOO_LARGE);
-            // Netty resets the stream next, which would drop a body that is still in the flow controller.
-            flush(ctx);
-        }
-    }
-
-    @Override
-    protected void onStreamError(
-            ChannelHandlerContext ctx, boolean outbound, Throwable cause, Http2Exception.StreamException error) {
-        if (error.error() == Http2Error.REFUSED_STREAM && !connection().goAwaySent()) {
-            openToRefuse(error.streamId());
-        }
-        super.onStreamError(ctx, outbound, cause, error);
-    }
-
-    /** Netty forgets a stream that is over the limit, and would close the connection when its body comes. */
-    private void openToRefuse(int streamId) {
-        connection().remote().maxActiveStreams(MAX_STREAMS + 1);
-        try {
-            connection().remote().createStream(streamId, false);
-        } catch (Http2Exception e) {
-            onConnectionError(context(), false, e, e);
-        }
-        connection().remote().maxActiveStreams(MAX_STREAMS);
+        channel.config().setAutoRead(false);
+        caller.server.loop.execute(() -> channel.config().setAutoRead(channel.isWritable()));
     }
 
     @Override
@@ -94,103 +72,149 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
         while (!reading.isEmpty() && reading.first().startSecond < second) {
             StreamExchange slow = reading.removeFirst();
             slow.stopReading(Unreadable.TOO_SLOW);
-            flush(context());
-            reset(slow.stream.id());
+            reset(slow.stream, Http2Error.CANCEL);
         }
     }
 
     @Override
     public boolean isIdle() {
-        return upgradeRequest != null || connection().numActiveStreams() == 0;
+        return streams.size() == 0;
     }
 
     /** RFC 9113, section 6.8: the first GOAWAY refuses no stream, so none that is on its way is lost. */
     @Override
     public void dismiss(boolean lastNotice) {
-        int lastStream = lastNotice ? connection().remote().lastStreamCreated() : Integer.MAX_VALUE;
-        goAway(
-                context(),
-                lastStream,
-                Http2Error.NO_ERROR.code(),
-                Unpooled.EMPTY_BUFFER,
-                context().newPromise());
-    }
-
-    private final class Events extends Listener {
-        @Override
-        public void onSettingsRead(ChannelHandlerContext ctx, Http2Settings settings) {
-            HttpRequest request = upgradeRequest;
-            if (request != null) {
-                upgradeRequest = null;
-                Http2Stream stream = connection().stream(HTTP_UPGRADE_STREAM_ID);
-                StreamExchange exchange =
-                        new StreamExchange(stream, request.method(), request.target(), request.headers());
-                exchange.read(Unpooled.wrappedBuffer(request.body()), true);
-            }
-        }
-
-        @Override
-        void onHead(Http2Stream stream, Http2Headers head, boolean last) {
-            StreamExchange exchange = stream.getProperty(exchangeKey);
-            if (exchange == null) {
-                exchange = begin(stream, head, last);
-            }
-            exchange.read(Unpooled.EMPTY_BUFFER, last);
-        }
-
-        private StreamExchange begin(Http2Stream stream, Http2Headers head, boolean last) {
-            if (++requestsInTurn == REQUESTS_IN_A_TURN) {
-                endTurn();
-            }
-            CharSequence method = head.method();
-            CharSequence path = head.path();
-            StreamExchange exchange =
-                    new StreamExchange(stream, String.valueOf(method), String.valueOf(path), Headers.copyOf(head));
-            if (!last) {
-                reading.add(exchange.unread);
-            }
-            if (method == null || path == null || head.scheme() == null) {
-                exchange.stopReading(Unreadable.MALFORMED);
-            } else if (!last && head.getLong(CONTENT_LENGTH, 0) > caller.server.maxBodyBytes) {
-                exchange.stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
-            } else if (!last && head.contains(EXPECT, "100-continue", true)) {
-                writeHead(stream, new DefaultHttp2Headers().status(HttpResponseStatus.CONTINUE.codeAsText()), false);
-            }
-            return exchange;
-        }
-
-        @Override
-        void onBody(Http2Stream stream, ByteBuf data, boolean last) {
-            StreamExchange exchange = stream.getProperty(exchangeKey);
-            if (exchange != null) {
-                exchange.read(data, last);
-            }
-        }
-
-        @Override
-        public void onStreamClosed(Http2Stream stream) {
-            StreamExchange exchange = stream.getProperty(exchangeKey);
-            if (exchange != null) {
-                exchange.unread.remove();
-                exchange.abandon();
-            }
+        if (lastNotice) {
+            goAway(Http2Error.NO_ERROR);
+        } else {
+            writer.goAway(lastStreamToServe, Http2Error.NO_ERROR);
         }
     }
 
-    private final class StreamExchange extends ServerExchange {
-        final Http2Stream stream;
-        final Chain.Link<StreamExchange> unread = new Chain.Link<>(this);
+    @Override
+    void goAway(Http2Error error) {
+        if (lastStreamId < lastStreamToServe || error != Http2Error.NO_ERROR) {
+            lastStreamToServe = Math.min(lastStreamToServe, lastStreamId);
+            writer.goAway(lastStreamToServe, error);
+        }
+    }
+
+    @Override
+    void onSettings(Http2Settings settings) {
+        HttpRequest request = upgradeRequest;
+        if (request != null) {
+            upgradeRequest = null;
+            Http2Stream<StreamExchange> stream = open(HTTP_UPGRADE_STREAM_ID);
+            stream.headRead = true;
+            stream.receiving = false;
+            new StreamExchange(stream, request.method(), request.target(), request.headers())
+                    .read(Unpooled.wrappedBuffer(request.body()), true);
+        }
+    }
+
+    @Override
+    @Nullable
+    Http2Stream<StreamExchange> onUnknownStream(int id) throws Http2Exception {
+        if (id % 2 == 0 || (id <= lastStreamId && id > highestReset)) {
+            throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "Stream %d can't be opened", id);
+        }
+        if (id <= lastStreamId) {
+            // Trailers that crossed a reset.
+            return null;
+        }
+        if (++requestsInTurn == REQUESTS_IN_A_TURN) {
+            endTurn();
+        }
+        if (id > lastStreamToServe || streams.size() >= MAX_STREAMS) {
+            lastStreamId = id;
+            sendReset(id, Http2Error.REFUSED_STREAM);
+            return null;
+        }
+        return open(id);
+    }
+
+    /** A head that could not be decoded opens its stream all the same. */
+    @Override
+    void onStreamError(Http2Exception.StreamException error) throws Http2Exception {
+        Http2Stream<StreamExchange> stream = error.streamId() > lastStreamId ? onUnknownStream(error.streamId()) : null;
+        if (stream != null && error instanceof Http2Exception.HeaderListSizeException) {
+            new StreamExchange(stream, "GET", "", Headers.NONE).refuse(Unreadable.HEAD_TOO_LARGE);
+        }
+        super.onStreamError(error);
+    }
+
+    @Override
+    void sendReset(int streamId, Http2Error error) {
+        highestReset = Math.max(highestReset, streamId);
+        super.sendReset(streamId, error);
+    }
+
+    @Override
+    void onHead(Http2Stream<StreamExchange> stream, Head head, boolean last) {
+        trackNewest();
+        AsciiString method = head.method();
+        AsciiString path = head.path();
+        Headers fields = head.fields();
+        StreamExchange exchange = new StreamExchange(stream, String.valueOf(method), String.valueOf(path), fields);
+        if (!last) {
+            newest = exchange;
+        }
+        if (method == null || path == null || head.scheme() == null) {
+            exchange.stopReading(Unreadable.MALFORMED);
+        } else if (last) {
+            exchange.dispatch();
+        } else if (head.contentLength() > caller.server.maxBodyBytes) {
+            exchange.stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
+        } else if ("100-continue".equalsIgnoreCase(fields.get("expect"))) {
+            heads.begin(STATUS.value(), HttpResponseStatus.CONTINUE.codeAsText());
+            sendHead(stream, false);
+        }
+    }
+
+    @Override
+    void onBody(Http2Stream<StreamExchange> stream, ByteBuf piece, boolean last) {
+        Objects.requireNonNull(stream.owner).read(piece, last);
+    }
+
+    @Override
+    void onClosed(Http2Stream<StreamExchange> stream) {
+        if (stream.owner != null) {
+            stream.owner.stopTiming();
+            stream.owner.abandon();
+        }
+    }
+
+    @Override
+    void onInputRead() {
+        trackNewest();
+    }
+
+    private void trackNewest() {
+        StreamExchange exchange = newest;
+        newest = null;
+        if (exchange != null && exchange.stream.receiving) {
+            exchange.unread = new Chain.Link<>(exchange);
+            reading.add(exchange.unread);
+            if (!exchange.refused) {
+                exchange.holdMemory();
+            }
+        }
+    }
+
+    final class StreamExchange extends ServerExchange {
+        private final Http2Stream<StreamExchange> stream;
+        private Chain.@Nullable Link<StreamExchange> unread;
         private boolean refused;
 
-        StreamExchange(Http2Stream stream, String method, String target, Headers headers) {
+        private StreamExchange(Http2Stream<StreamExchange> stream, String method, String target, Headers headers) {
             super(caller, method, target, headers);
             this.stream = stream;
-            stream.setProperty(exchangeKey, this);
+            stream.owner = this;
         }
 
-        void read(ByteBuf piece, boolean last) {
+        private void read(ByteBuf piece, boolean last) {
             if (last) {
-                unread.remove();
+                stopTiming();
             }
             if (refused) {
                 return;
@@ -204,8 +228,14 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
             }
         }
 
+        private void stopTiming() {
+            if (unread != null) {
+                unread.remove();
+            }
+        }
+
         /** The rest of the body is discarded. A reset would be shorter, but some clients then drop the answer. */
-        void stopReading(Unreadable why) {
+        private void stopReading(Unreadable why) {
             if (!refused) {
                 refused = true;
                 refuse(why);
@@ -218,49 +248,50 @@ final class Http2ServerConnection extends Http2Endpoint implements Caller.Protoc
             Headers all = length > body.length
                     ? headers.with(CONTENT_LENGTH, Headers.encode(Integer.toString(length)))
                     : headers;
-            writeHead(stream, head(status, all), body.length == 0);
-            if (body.length > 0 && !tryWriteBody(stream, body)) {
-                holdUntil(writeBody(stream.id(), body), body.length);
+            writeHead(status, all, body.length == 0);
+            if (body.length == 0) {
+                return;
+            }
+            if (fitsAtOnce(body.length)) {
+                sendAtOnce(stream, body, body.length);
+            } else {
+                writeBatch(Unpooled.wrappedBuffer(body), true, () -> {});
             }
         }
 
         @Override
         boolean fitsAtOnce(int length) {
-            return fits(stream, length);
+            return flow.fits(stream, length);
         }
 
         @Override
         void writeAtOnce(int status, Headers headers, byte[] bytes, int length) {
-            writeHead(stream, head(status, headers), false);
-            writeFittingBody(stream, bytes, length);
+            writeHead(status, headers, false);
+            sendAtOnce(stream, bytes, length);
         }
 
         @Override
         void writeStreamHead(int status, Headers headers) {
-            writeHead(stream, head(status, headers), false);
+            writeHead(status, headers, false);
         }
 
         @Override
         void writeBatch(ByteBuf bytes, boolean last, Runnable more) {
             int size = bytes.readableBytes();
-            ChannelFuture passed = writeBody(stream.id(), bytes, last);
-            holdUntil(passed, size);
-            if (!last) {
-                passed.addListener(_ -> more.run());
-            }
-            flush(context());
+            caller.hold(size);
+            queue(stream, bytes, last, () -> {
+                caller.hold(-size);
+                if (!last) {
+                    more.run();
+                }
+            });
         }
 
-        private void holdUntil(ChannelFuture passed, int bytes) {
-            caller.hold(bytes);
-            passed.addListener(_ -> caller.hold(-bytes));
-        }
-
-        private Http2Headers head(int status, Headers headers) {
-            return ReadOnlyHttp2Headers.serverHeaders(
-                    false,
-                    HttpResponseStatus.valueOf(status).codeAsText(),
-                    headers.with(DATE, caller.server.date()).encoded());
+        private void writeHead(int status, Headers headers, boolean last) {
+            heads.begin(STATUS.value(), HttpResponseStatus.valueOf(status).codeAsText())
+                    .add(headers)
+                    .add(DATE, caller.server.date());
+            sendHead(stream, last);
         }
     }
 }

@@ -28,6 +28,7 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
     /** The largest of late. A link carries small acknowledgements and large entries in turn, and growing a pack copies it. */
     private int usualPackBytes;
 
+    private Runnable beforeClose = () -> {};
     private boolean requested;
     private long handedOverBytes;
     private long sentBytes;
@@ -41,6 +42,11 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
         });
         channel.config().setWriteBufferWaterMark(WATER_MARKS);
         this.context = channel.pipeline().addFirst(this).firstContext();
+    }
+
+    /** Sets what writes the last words of an orderly close. */
+    void beforeClose(Runnable task) {
+        beforeClose = task;
     }
 
     void requestFlush() {
@@ -111,6 +117,7 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
     /** An orderly close offers the socket its last words, such as a GOAWAY. */
     @Override
     public void close(ChannelHandlerContext ctx, ChannelPromise promise) {
+        beforeClose.run();
         handOver();
         ctx.flush();
         ctx.close(promise);
@@ -125,8 +132,6 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
     }
 
     private void send() {
-        // HTTP/2 keeps bodies in its flow controller until a flush passes through it.
-        channel.flush();
         requested = false;
         handOver();
         context.flush();
