@@ -81,7 +81,8 @@ final class NodeProcess {
             throws InterruptedException {
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
-        NettyLoop loop = new NettyLoop("loop", new Pace());
+        Pace pace = new Pace();
+        NettyLoop loop = new NettyLoop("loop", pace);
         PeerNetwork network = new PeerNetwork(
                 loop,
                 settings.id(),
@@ -100,6 +101,7 @@ final class NodeProcess {
                 feed,
                 new DiskRoom(settings.dataDir(), diskLimitBytes),
                 loop,
+                pace,
                 network));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
         LOG.info("Started {}", settings);
@@ -114,6 +116,7 @@ final class NodeProcess {
             Feed.Setup feed,
             DiskRoom room,
             NettyLoop loop,
+            Pace pace,
             PeerNetwork network) {
         network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -159,6 +162,7 @@ final class NodeProcess {
                 new Reception(
                         settings,
                         node.directory(),
+                        pace,
                         new Pages(new HttpApi(
                                 loop,
                                 node.cluster(),

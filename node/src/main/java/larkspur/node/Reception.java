@@ -12,20 +12,22 @@ import larkspur.node.v1.Welcome;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
+import larkspur.transport.Pace;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Takes in nodes that join, on the API's port, and leaves every other request to the API. */
-record Reception(NodeSettings settings, String clusterJson, Directory directory, HttpHandler api)
+record Reception(NodeSettings settings, String clusterJson, Directory directory, Pace pace, HttpHandler api)
         implements HttpHandler {
     static final String PATH = "/internal/join";
 
     /** Writes the settings now, as the first use of Jackson's mapper would stall a loop that is serving orders. */
-    Reception(NodeSettings settings, Directory directory, HttpHandler api) {
-        this(settings, JsonMapper.shared().writeValueAsString(settings.cluster()), directory, api);
+    Reception(NodeSettings settings, Directory directory, Pace pace, HttpHandler api) {
+        this(settings, JsonMapper.shared().writeValueAsString(settings.cluster()), directory, pace, api);
     }
 
     @Override
     public void handle(Exchange exchange) {
+        pace.countRequest();
         if (!exchange.request().path().equals(PATH)) {
             api.handle(exchange);
             return;

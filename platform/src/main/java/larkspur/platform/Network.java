@@ -32,6 +32,9 @@ public interface Network {
     /** Queues a message for the tick's flush. It is dropped if the peer is away or too much is queued for it. */
     void send(int node, Topic topic, MessageLite message);
 
+    /** Lets what is queued for the node leave without waiting for a tick. */
+    void hurry(int node);
+
     /** Sets the one receiver of a topic. */
     void listen(Topic topic, Receiver receiver);
 

@@ -3,10 +3,8 @@ package larkspur.platform;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -14,7 +12,8 @@ import java.util.function.Supplier;
  * once if the last one is a period ago.
  *
  * <p>Only the start of a batch needs to wait. Its acknowledgements, and the answers that those release, are batches already,
- * and there are no more of them if they leave at once. So they {@link #hurry}, and a commit waits for one tick and not three.
+ * and there are no more of them if they leave at once. So they hurry, and a commit waits for one tick and not three.
+ * An acknowledgement hurries only {@linkplain Job#hurry its own job}, or every socket with a few bytes waiting would send a packet too.
  */
 public final class Ticker {
     /** The parts of a tick, in order. Nothing else runs between them. */
@@ -31,8 +30,8 @@ public final class Ticker {
         APPLY
     }
 
-    private static final Set<Phase> WHOLE = EnumSet.allOf(Phase.class);
-    private static final Set<Phase> HURRIED = EnumSet.of(Phase.COMMIT, Phase.FLUSH);
+    private static final List<Phase> WHOLE = List.of(Phase.values());
+    private static final List<Phase> HURRIED = List.of(Phase.COMMIT, Phase.FLUSH);
 
     private final Loop loop;
     private final Supplier<Duration> period;
@@ -40,6 +39,7 @@ public final class Ticker {
     private final List<Job> running = new ArrayList<>();
     private boolean scheduled;
     private boolean hurrying;
+    private boolean hurryingAll;
     private long nextNanos;
 
     /** The period, from the start of one tick to the start of the next, is asked for in each tick. */
@@ -57,15 +57,24 @@ public final class Ticker {
         return new Job(queueOf(phase), work);
     }
 
-    /** Runs COMMIT and FLUSH as soon as the input at hand has been read, without waiting for a tick. */
+    /** Runs all of COMMIT and FLUSH as soon as the input at hand has been read, without waiting for a tick. */
     public void hurry() {
+        hurryingAll = true;
+        runHurriedSoon();
+    }
+
+    private void runHurriedSoon() {
         if (!hurrying) {
             hurrying = true;
-            loop.execute(() -> {
-                hurrying = false;
-                run(HURRIED);
-            });
+            loop.execute(this::runHurried);
         }
+    }
+
+    private void runHurried() {
+        boolean all = hurryingAll;
+        hurrying = false;
+        hurryingAll = false;
+        run(HURRIED, all);
     }
 
     private void schedule() {
@@ -81,7 +90,7 @@ public final class Ticker {
     private void tick() {
         if (hasWork()) {
             nextNanos = loop.nanoTime() + period.get().toNanos();
-            run(WHOLE);
+            run(WHOLE, true);
         }
         scheduled = false;
         if (hasWork()) {
@@ -89,13 +98,12 @@ public final class Ticker {
         }
     }
 
-    private void run(Set<Phase> phases) {
+    private void run(List<Phase> phases, boolean all) {
         for (Phase phase : phases) {
-            List<Job> jobs = queueOf(phase);
-            running.addAll(jobs);
-            jobs.clear();
+            queueOf(phase).removeIf(job -> (all || job.hurried) && running.add(job));
             for (Job job : running) {
                 job.waiting = false;
+                job.hurried = false;
                 job.work.run();
             }
             running.clear();
@@ -120,6 +128,7 @@ public final class Ticker {
         private final List<Job> queue;
         private final Runnable work;
         private boolean waiting;
+        private boolean hurried;
 
         private Job(List<Job> queue, Runnable work) {
             this.queue = queue;
@@ -135,6 +144,14 @@ public final class Ticker {
             queue.add(this);
             if (!scheduled) {
                 schedule();
+            }
+        }
+
+        /** If it is a requested job of COMMIT or FLUSH, runs it as soon as the input at hand has been read. Others wait on. */
+        public void hurry() {
+            if (waiting) {
+                hurried = true;
+                runHurriedSoon();
             }
         }
     }

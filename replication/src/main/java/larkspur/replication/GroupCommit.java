@@ -48,8 +48,13 @@ final class GroupCommit {
         sealing.request();
     }
 
-    /** Lets an acknowledgement, or the answers that one has released, leave without waiting for a tick. */
-    void hurry() {
+    /** Lets the held messages, such as an acknowledgement, leave without waiting for a tick. No other socket is flushed. */
+    void hurryMessages() {
+        committing.hurry();
+    }
+
+    /** Lets the answers and calls that a commit has released leave without waiting for a tick. */
+    void hurryAnswers() {
         ticker.hurry();
     }
 
@@ -65,13 +70,12 @@ final class GroupCommit {
         log.sync();
         for (Held next : held) {
             network.send(next.node, Network.Topic.REPLICATION, next.message);
+            network.hurry(next.node);
         }
         held.clear();
     }
 
     private void apply() {
         sealed.forEach(Replica::advance);
-        // A lone replica has just committed.
-        hurry();
     }
 }

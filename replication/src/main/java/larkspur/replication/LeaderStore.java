@@ -164,13 +164,17 @@ final class LeaderStore implements Store {
         }
     }
 
-    void runReadyTasks() {
+    /** Returns whether any tick's tasks were ready. */
+    boolean runReadyTasks() {
+        boolean ran = false;
         while (!waiting.isEmpty() && isReady(waiting.element())) {
+            ran = true;
             waiting.remove().tasks.forEach(Runnable::run);
         }
         if (canSeal()) {
             requestSeal.run();
         }
+        return ran;
     }
 
     private boolean isReady(Waiting tick) {

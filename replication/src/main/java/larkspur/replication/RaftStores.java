@@ -163,7 +163,6 @@ public final class RaftStores implements Stores {
             }
             return;
         }
-        host.commit.hurry();
         switch (message.getBodyCase()) {
             case RAFT -> replica.receive(from, message.getRaft());
             case ASK -> replica.receive(from, message.getAsk());
@@ -177,6 +176,7 @@ public final class RaftStores implements Stores {
             case CHUNK -> fetcher.receive(message.getChunk());
             case BODY_NOT_SET -> {}
         }
+        host.commit.hurryMessages();
     }
 
     private void onPulse() {

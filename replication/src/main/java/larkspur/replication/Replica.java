@@ -275,8 +275,8 @@ final class Replica {
         if (store == null) {
             // A node that is about to hand on need not load its work first.
             reign.considerHandOver(host.isLeaving());
-        } else {
-            store.runReadyTasks();
+        } else if (store.runReadyTasks()) {
+            host.commit.hurryAnswers();
         }
         reign.proceed();
         if (reign.wantsHandOver(host.isLeaving())) {

@@ -317,6 +317,11 @@ final class Fleet {
             }
 
             @Override
+            public void hurry(int to) {
+                network.hurry(to);
+            }
+
+            @Override
             public void onUnreachable(IntConsumer listener) {
                 network.onUnreachable(listener);
             }

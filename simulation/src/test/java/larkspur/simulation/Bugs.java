@@ -232,6 +232,11 @@ enum Bugs implements Plant {
         }
 
         @Override
+        public void hurry(int to) {
+            network.hurry(to);
+        }
+
+        @Override
         public void onUnreachable(IntConsumer listener) {
             network.onUnreachable(listener);
         }

@@ -152,7 +152,8 @@ public final class SimulatedNetwork {
     private final class Port implements Network {
         private final int node;
         private final SimulatedLoop loop;
-        private final Ticker.Job flush;
+        private final Ticker ticker;
+        private final Map<Integer, Ticker.Job> flushes = new HashMap<>();
         private final Map<Topic, Receiver> receivers = new EnumMap<>(Topic.class);
         private final Map<Integer, List<Message>> queued = new TreeMap<>();
         private final Set<Integer> peers = new TreeSet<>();
@@ -162,7 +163,7 @@ public final class SimulatedNetwork {
         Port(int node, SimulatedLoop loop, Ticker ticker) {
             this.node = node;
             this.loop = loop;
-            this.flush = ticker.job(Ticker.Phase.FLUSH, this::flush);
+            this.ticker = ticker;
         }
 
         @Override
@@ -172,7 +173,16 @@ public final class SimulatedNetwork {
                         "a message of " + message.getSerializedSize() + " bytes is over the limit");
             }
             queued.computeIfAbsent(to, _ -> new ArrayList<>()).add(new Message(topic, message.toByteString()));
-            flush.request();
+            flushOf(to).request();
+        }
+
+        @Override
+        public void hurry(int to) {
+            flushOf(to).hurry();
+        }
+
+        private Ticker.Job flushOf(int to) {
+            return flushes.computeIfAbsent(to, _ -> ticker.job(Ticker.Phase.FLUSH, () -> flush(to)));
         }
 
         @Override
@@ -185,12 +195,12 @@ public final class SimulatedNetwork {
             unreachable = listener;
         }
 
-        private void flush() {
-            if (!loop.isDead()) {
-                peers.addAll(queued.keySet());
-                queued.forEach((to, packet) -> transmit(this, new Link(node, to), packet));
+        private void flush(int to) {
+            List<Message> packet = queued.remove(to);
+            if (packet != null && !loop.isDead()) {
+                peers.add(to);
+                transmit(this, new Link(node, to), packet);
             }
-            queued.clear();
         }
 
         private void deliver(int from, Message message) {

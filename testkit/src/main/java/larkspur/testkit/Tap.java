@@ -22,6 +22,11 @@ public record Tap(Network network, Filter filter) implements Network {
     }
 
     @Override
+    public void hurry(int to) {
+        network.hurry(to);
+    }
+
+    @Override
     public void onUnreachable(IntConsumer listener) {
         network.onUnreachable(listener);
     }

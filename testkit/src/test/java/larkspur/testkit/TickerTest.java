@@ -41,6 +41,20 @@ class TickerTest {
         assertThat(ran).containsExactly("WORK 0", "COMMIT 3", "FLUSH 3", "WORK 10", "SEAL 10", "APPLY 10");
     }
 
+    @Test
+    void aHurriedJobTakesNoOtherWithItAndRunsOnce() {
+        job(Phase.WORK).request();
+        runFor(3);
+        Ticker.Job link = ticker.job(Phase.FLUSH, () -> ran.add("link " + loop.nanoTime() / 1_000_000));
+        job(Phase.FLUSH).request();
+        link.request();
+        link.hurry();
+        runFor(1);
+        link.hurry();
+        runFor(20);
+        assertThat(ran).containsExactly("WORK 0", "link 3", "FLUSH 10");
+    }
+
     private Ticker.Job job(Phase phase) {
         return ticker.job(phase, () -> ran.add(phase + " " + loop.nanoTime() / 1_000_000));
     }

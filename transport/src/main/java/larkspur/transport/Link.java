@@ -104,6 +104,10 @@ final class Link extends ByteToMessageDecoder {
         outflow.pack().writeBytes(network.scratch, 0, size);
     }
 
+    void hurry() {
+        outflow.hurry();
+    }
+
     void close() {
         outflow.abort();
     }

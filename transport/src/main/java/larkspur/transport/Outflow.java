@@ -56,6 +56,11 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
         }
     }
 
+    /** Sends what has been written without waiting for a tick. */
+    void hurry() {
+        job.hurry();
+    }
+
     /** All that was ever written. */
     long writtenBytes() {
         return handedOverBytes + (pack == null ? 0 : pack.readableBytes());

@@ -68,6 +68,12 @@ final class Peer {
         dialSoon();
     }
 
+    void hurry() {
+        if (current != null) {
+            current.hurry();
+        }
+    }
+
     private void dialSoon() {
         if (!dialling) {
             dialling = true;

@@ -115,6 +115,14 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public void hurry(int node) {
+        Peer peer = peers.get(node);
+        if (peer != null) {
+            peer.hurry();
+        }
+    }
+
+    @Override
     public void listen(Topic topic, Receiver receiver) {
         receivers.put(topic.number, receiver);
     }
