@@ -9,7 +9,7 @@ import larkspur.platform.PrivateFiles;
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|regions|welcome)(\\.new)?|map|storage\\.lock|log|log-damaged|stores|rehearsal";
+            "(layout|cluster|regions|welcome)(\\.new)?|map|storage\\.lock|log|log-damaged|log-spares|stores|rehearsal";
 
     private DataFolder() {}
 

@@ -54,7 +54,12 @@ final class DiskRoom {
     }
 
     boolean isFilling() {
-        return freeBytes() < Math.min(AMPLE_BYTES, totalBytes / 2);
+        return !canSpare(0);
+    }
+
+    /** Whether the disk would not be filling with this much more on it. */
+    boolean canSpare(long bytes) {
+        return freeBytes() - bytes >= Math.min(AMPLE_BYTES, totalBytes / 2);
     }
 
     /** A small stated limit gets a smaller log. */

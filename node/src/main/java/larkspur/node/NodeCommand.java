@@ -74,7 +74,8 @@ public final class NodeCommand implements Callable<Integer> {
             defaultValue = "20s",
             paramLabel = "TIME",
             description =
-                    "The longest that it warms its JVM up on made-up orders before it starts; 0s for none (default: ${DEFAULT-VALUE}).")
+                    "The longest that it prepares its log and warms its JVM up on made-up orders before it starts; 0s for none"
+ + " (default: ${DEFAULT-VALUE}).")
     Duration warmUp;
 
     @Option(
@@ -104,21 +105,23 @@ public final class NodeCommand implements Callable<Integer> {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings.profile()));
             claimAsFounder(settings, security.members(), archive);
-            NodeProcess.warmUp(dataDir, warmUp);
-            NodeProcess.run(settings, security, News.getDefaultInstance(), archive, feed, diskLimitBytes);
+            DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
+            WarmUp.run(dataDir, room, warmUp);
+            NodeProcess.run(settings, security, News.getDefaultInstance(), archive, feed, room);
         } else {
             Applicant applicant = checked(
                     () -> new Applicant(joining.members, joining.profile(tls, listen, zone()), dataDir, clusterSecret));
             Security security = checked(() -> tls.open(applicant.profile()));
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
-            NodeProcess.warmUp(dataDir, warmUp);
+            DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
+            WarmUp.run(dataDir, room, warmUp);
             Welcome welcome = applicant.enter(security.members());
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
             NodeProcess.claimDataDir(settings);
             applicant.remember(welcome);
-            NodeProcess.run(settings, security, welcome.getMap(), archive, feed, diskLimitBytes);
+            NodeProcess.run(settings, security, welcome.getMap(), archive, feed, room);
         }
         return 0;
     }

@@ -60,12 +60,6 @@ final class NodeProcess {
                 settings.clusterSecret());
     }
 
-    static void warmUp(Path dataDir, Duration longest) throws InterruptedException {
-        if (longest.isPositive() && !new DiskRoom(dataDir, OptionalLong.empty()).isShort()) {
-            Rehearsal.run(dataDir, longest);
-        }
-    }
-
     /**
      * Returns only by throwing. On SIGTERM it hands its leaderships on and answers the requests that it has; it has nothing to save.
      *
@@ -77,7 +71,7 @@ final class NodeProcess {
             News map,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
-            OptionalLong diskLimitBytes)
+            DiskRoom room)
             throws InterruptedException {
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
@@ -99,7 +93,7 @@ final class NodeProcess {
                 map,
                 archive,
                 feed,
-                new DiskRoom(settings.dataDir(), diskLimitBytes),
+                room,
                 loop,
                 pace,
                 network));

@@ -74,6 +74,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static void move(Path source, Path target) {
         attempt("rename", source, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
         syncName(target);
+        if (!source.resolveSibling(target.getFileName()).equals(target)) {
+            // Or a crash could leave the file under both names.
+            syncName(source);
+        }
     }
 
     @Override

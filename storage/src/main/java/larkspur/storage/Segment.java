@@ -33,17 +33,26 @@ final class Segment {
         return FOLDER + "/" + String.valueOf(number + 1_000_000_000_000L).substring(1) + SUFFIX;
     }
 
-    /** Writes the whole file once, so that later syncs have no block to allocate and no size to record. */
+    /** A file that has been written whole, so that later syncs have no block to allocate and no size to record. */
     static Segment allocate(Disk disk, long number, int sizeBytes, Runnable betweenPieces) {
+        boolean ready = SpareSegments.take(disk, number);
         Segment segment = new Segment(disk, number);
-        ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, ZEROING_BYTES));
-        for (int offset = 0; offset < sizeBytes; offset += zeros.capacity()) {
-            segment.file.write(offset, zeros.clear());
-            // In small pieces, so that the loop's own sync never queues behind much.
-            segment.file.sync();
-            betweenPieces.run();
+        if (!ready) {
+            fillWithZeros(segment.file, sizeBytes, () -> {
+                // In small pieces, so that the loop's own sync never queues behind much.
+                segment.file.sync();
+                betweenPieces.run();
+            });
         }
         return segment;
+    }
+
+    static void fillWithZeros(Disk.File file, int sizeBytes, Runnable afterPiece) {
+        ByteBuffer zeros = ByteBuffer.allocate(Math.min(sizeBytes, ZEROING_BYTES));
+        for (int offset = 0; offset < sizeBytes; offset += zeros.capacity()) {
+            file.write(offset, zeros.clear().limit(Math.min(zeros.capacity(), sizeBytes - offset)));
+            afterPiece.run();
+        }
     }
 
     long number() {

@@ -159,6 +159,41 @@ class SharedLogTest {
     }
 
     @Test
+    void growsIntoSparesAndThenRecycles() {
+        append("a", 1);
+        log.close();
+        assertThat(prepareSpares()).isEqualTo(KEPT_SEGMENTS - 1);
+        assertThat(prepareSpares()).isZero();
+        restart();
+        for (int round = 0; round < 10; round++) {
+            append("a", 8);
+            log.group("a").checkpointed(log.group("a").lastIndex());
+            assertThat(disk.list("log").size() + disk.list(SpareSegments.FOLDER).size())
+                    .isEqualTo(KEPT_SEGMENTS);
+        }
+        assertThat(disk.list(SpareSegments.FOLDER)).isEmpty();
+        restart();
+        assertThat(log.group("a").read(81)).isEqualTo(text("entry 81"));
+    }
+
+    @Test
+    void sparesAreMadeOnlyWhileAllowedAndAShortOrSurplusOneGoes() {
+        log.close();
+        assertThat(SpareSegments.prepare(disk, SEGMENT_BYTES, KEPT_SEGMENTS, () -> false))
+                .isZero();
+        SpareSegments.prepare(disk, SEGMENT_BYTES, 3 * KEPT_SEGMENTS, () -> true);
+        disk.delete(SpareSegments.FOLDER + "/0");
+        disk.open(SpareSegments.FOLDER + "/0").close();
+
+        assertThat(prepareSpares()).isZero();
+        assertThat(disk.list(SpareSegments.FOLDER)).hasSize(KEPT_SEGMENTS - 1).doesNotContain("0");
+    }
+
+    private int prepareSpares() {
+        return SpareSegments.prepare(disk, SEGMENT_BYTES, KEPT_SEGMENTS, () -> true);
+    }
+
+    @Test
     void framesKeepTheirBytes() {
         log.group("a").vote(2, 1);
         log.group("a").reset(new Position(1, 5));
