@@ -75,7 +75,7 @@ public final class NodeCommand implements Callable<Integer> {
             paramLabel = "TIME",
             description =
                     "The longest that it prepares its log and warms its JVM up on made-up orders before it starts; 0s for none"
- + " (default: ${DEFAULT-VALUE}).")
+                            + " (default: ${DEFAULT-VALUE}).")
     Duration warmUp;
 
     @Option(

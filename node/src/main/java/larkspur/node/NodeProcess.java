@@ -5,13 +5,11 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -87,16 +85,7 @@ final class NodeProcess {
                 ProviderRegions.of(settings.cluster()),
                 settings.clusterSecret(),
                 security.identity());
-        Running running = loop.call(() -> start(
-                settings,
-                security,
-                map,
-                archive,
-                feed,
-                room,
-                loop,
-                pace,
-                network));
+        Running running = loop.call(() -> start(settings, security, map, archive, feed, room, loop, pace, network));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
         LOG.info("Started {}", settings);
         Thread.currentThread().join();
