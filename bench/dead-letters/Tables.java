@@ -11,7 +11,7 @@ void main(String[] dataDir) throws Exception {
         try (RocksDB db = RocksDB.openReadOnly(store + "/rows");
                 RocksIterator rows = db.newIterator()) {
             for (int first = 1; first < 255; first++) {
-                // As larkspur.saga.TableByte lays them out.
+                // As larkspur.saga.transactions.TableByte lays them out.
                 char name = "BCFHINOPTabcdefghijklmnopqrstuvwxyz".charAt((first - 1) % 35);
                 long[] sums = tables.computeIfAbsent(name, _ -> new long[3]);
                 byte[] start = {(byte) first};

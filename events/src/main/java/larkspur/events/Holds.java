@@ -44,9 +44,9 @@ public final class Holds {
     /** Gives an event that starts a warehouse step another expiry. A field that is encoded again overrides the first. */
     public static Envelope withExpiry(Envelope start, long expiresAt) {
         Event.Builder patch = Event.newBuilder();
-        if (Events.is(start, Event.KindCase.PAYMENT_AUTHORIZED)) {
+        if (start.getType() == Event.PAYMENT_AUTHORIZED_FIELD_NUMBER) {
             patch.setPaymentAuthorized(PaymentAuthorized.newBuilder().setHoldExpiresAt(expiresAt));
-        } else if (Events.is(start, Event.KindCase.STOCK_RESERVED)) {
+        } else if (start.getType() == Event.STOCK_RESERVED_FIELD_NUMBER) {
             patch.setStockReserved(StockReserved.newBuilder().setHoldExpiresAt(expiresAt));
         }
         return start.toBuilder()

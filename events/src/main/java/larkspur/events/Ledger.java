@@ -1,5 +1,6 @@
 package larkspur.events;
 
+import larkspur.events.Operation.Result;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -15,16 +16,16 @@ import larkspur.rules.v1.Verdict;
 public record Ledger(List<Verdict> verdicts) {
     /** What a step does to the world, in the providers' words. */
     public enum Effect {
-        HOLD("authorize", "authorized", "void", "voided"),
-        RESERVATION("reserve", "reserved", "release", "released"),
-        BOOKING("book", "booked", "unbook", "unbooked");
+        HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
+RESERVATION(Operation.RESERVE, Result.RESERVED, Operation.RELEASE, Result.RELEASED),
+BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
 
-        public final String operation;
-        public final String undo;
-        private final String made;
-        private final String undone;
+        public final Operation operation;
+        public final Operation undo;
+        private final Result made;
+        private final Result undone;
 
-        Effect(String operation, String made, String undo, String undone) {
+        Effect(Operation operation, Result made, Operation undo, Result undone) {
             this.operation = operation;
             this.made = made;
             this.undo = undo;
@@ -45,7 +46,7 @@ public record Ledger(List<Verdict> verdicts) {
 
     /** The latest call that made this effect, whatever has become of it. */
     public Optional<Verdict> made(Effect effect) {
-        return latest(verdict -> verdict.getResult().equals(effect.made));
+        return latest(verdict -> effect.made.isIn(verdict));
     }
 
     /** The latest call that made this effect, or else the latest that tried. */
@@ -55,9 +56,9 @@ public record Ledger(List<Verdict> verdicts) {
 
     /** The undo of the latest call that made this effect. */
     public Optional<Verdict> undone(Effect effect) {
-        return latest(verdict -> verdict.getResult().equals(effect.made)
-                        || verdict.getResult().equals(effect.undone))
-                .filter(verdict -> verdict.getResult().equals(effect.undone));
+        return latest(verdict -> effect.made.isIn(verdict)
+                        || effect.undone.isIn(verdict))
+                .filter(verdict -> effect.undone.isIn(verdict));
     }
 
     /** Whether the provider turned the effect down, and never made it. */
@@ -66,7 +67,7 @@ public record Ledger(List<Verdict> verdicts) {
     }
 
     public Optional<Verdict> capture() {
-        return latest(verdict -> verdict.getResult().equals("captured"));
+        return latest(Result.CAPTURED::isIn);
     }
 
     /** As {@link Holds} counts it. A hold that has been captured never expires. */
@@ -91,8 +92,8 @@ public record Ledger(List<Verdict> verdicts) {
                 || (latestOf(Effect.RESERVATION.undo).isPresent() && !isRejected(Effect.BOOKING));
     }
 
-    private Optional<Verdict> latestOf(String operation) {
-        return latest(verdict -> verdict.getOperation().equals(operation));
+    private Optional<Verdict> latestOf(Operation operation) {
+        return latest(verdict -> verdict.getOperation().equals(operation.word()));
     }
 
     private Optional<Verdict> latest(Predicate<Verdict> test) {

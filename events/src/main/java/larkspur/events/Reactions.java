@@ -1,30 +1,45 @@
 package larkspur.events;
 
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.List;
+import larkspur.rules.Message;
+import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import larkspur.events.v1.Event;
-import larkspur.events.v1.Event.KindCase;
-import larkspur.rules.Notice;
+import larkspur.events.v1.Step;
 import larkspur.rules.Transaction;
+import larkspur.events.v1.Event;
+import larkspur.events.OrderEvent.Replayed;
 
 /** A service's part of the choreography: what it does on each event that it reacts to. */
 public final class Reactions {
-    private final Map<KindCase, BiConsumer<OrderWork, Event>> handlers = new EnumMap<>(KindCase.class);
+    /** By type. */
+    private final List<@Nullable BiConsumer<OrderWork, OrderEvent>> handlers = new ArrayList<>();
 
-    public void on(KindCase kind, BiConsumer<OrderWork, Event> handler) {
-        handlers.put(kind, handler);
+    public <E extends OrderEvent> void on(Class<E> event, BiConsumer<OrderWork, E> handler) {
+        on(Events.typeOf(event), event, handler);
+    }
+
+    public void onReplayOf(Step step, BiConsumer<OrderWork, Replayed> handler) {
+        on(Steps.replayedKind(step).getNumber(), Replayed.class, handler);
+    }
+
+    private <E extends OrderEvent> void on(int type, Class<E> event, BiConsumer<OrderWork, E> handler) {
+        while (handlers.size() <= type) {
+            handlers.add(null);
+        }
+        handlers.set(type, (work, opened) -> handler.accept(work, event.cast(opened)));
     }
 
     public Set<Integer> types() {
-        return Events.types(handlers.keySet());
+        return IntStream.range(0, handlers.size()).filter(type -> handlers.get(type) != null).boxed().collect(Collectors.toUnmodifiableSet());
     }
 
-    public void handle(Transaction tx, Notice notice) {
-        Event event = Events.open(notice);
-        Objects.requireNonNull(handlers.get(event.getKindCase()), "no reaction to this event")
-                .accept(OrderWork.on(tx, notice), event);
+    public void handle(Transaction tx, Message message) {
+        OrderEvent event = Events.open(message);
+        Objects.requireNonNull(handlers.get(message.type()), "no reaction to this event").accept(OrderWork.on(tx, message), event);
     }
 }

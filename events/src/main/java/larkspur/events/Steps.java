@@ -31,17 +31,11 @@ public final class Steps {
         };
     }
 
-    public static Event.Builder replayed(Step step, Replayed replayed) {
-        return Event.newBuilder().setField(replayedField(step), replayed);
-    }
+    
 
-    public static Replayed replayedIn(Step step, Event event) {
-        return (Replayed) event.getField(replayedField(step));
-    }
+    
 
-    private static FieldDescriptor replayedField(Step step) {
-        return Event.getDescriptor().findFieldByNumber(replayedKind(step).getNumber());
-    }
+    
 
     /** Why an order waits when the step's provider doesn't answer. */
     public static Reason unavailable(Step step) {

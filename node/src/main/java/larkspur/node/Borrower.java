@@ -11,7 +11,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.platform.Loop;
-import larkspur.saga.Requests;
+import larkspur.saga.routing.Requests;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -9,7 +9,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import larkspur.platform.Network.Topic;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 
 /**
  * Knows which shards are short of disk, by one measure. An order is written to every replica, so a node that is short says so to

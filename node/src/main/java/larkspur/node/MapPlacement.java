@@ -6,7 +6,7 @@ import java.util.Map;
 import larkspur.directory.Atlas;
 import larkspur.directory.Berths;
 import larkspur.replication.StoreId;
-import larkspur.saga.Placement;
+import larkspur.saga.routing.Placement;
 
 /** Where the stores are, by this node's map. A shard's services share one group, except those with nodes of their own. */
 final class MapPlacement implements Placement {

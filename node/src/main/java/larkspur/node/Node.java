@@ -1,5 +1,8 @@
 package larkspur.node;
 
+import larkspur.events.OrderRef;
+import larkspur.events.Steps;
+import larkspur.events.v1.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,11 +22,11 @@ import larkspur.providers.HttpProvider;
 import larkspur.replication.Stores;
 import larkspur.rules.Caller;
 import larkspur.saga.Participant;
-import larkspur.saga.Participant.LedgerSource;
-import larkspur.saga.Provider;
-import larkspur.saga.Requests;
+import larkspur.saga.calls.LedgerSource;
+import larkspur.saga.calls.Provider;
+import larkspur.saga.routing.Requests;
 import larkspur.saga.Saga;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.gate.Gate;
 import larkspur.shipping.Shipping;
@@ -87,20 +90,16 @@ public record Node(
                 disks::isShort,
                 borrower::relieve,
                 feedSetup.mode());
-        Caller payment = new StepService(new Payment());
-        if (own.poisonCustomer().isPresent()) {
-            payment = new PoisonDrill(payment, own.poisonCustomer().get());
-        }
         LedgerSource paymentLedger = new LedgerSource(paymentProvider, paymentGate);
         List<Participant> participants = List.of(
                 Participant.of(intake).consulting(paymentLedger, new LedgerSource(warehouse, warehouseGate)),
-                Participant.calling(payment, paymentProvider, paymentGate, settings.retryBudget()),
+                Participant.calling(new StepService(new Payment()), paymentProvider, paymentGate, settings.retryBudget()),
                 Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget())
                         .consulting(paymentLedger),
                 Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget())
                         .consulting(paymentLedger));
 
-        Saga saga = new Saga(world, stores, placement, participants);
+        Saga saga = new Saga(own.poisonCustomer().map(customer -> poisoned(world, customer)).orElse(world), stores, placement, participants);
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
@@ -116,4 +115,13 @@ public record Node(
         directory.start(saga::lead);
         return new Node(cluster, directory, archive, stores, requests);
     }
+
+/** Lets operators rehearse poison: payment throws on one customer's events. */
+private static Surroundings poisoned(Surroundings world, String customer) {
+return world.with(world.drill().andOnEvent((service, order) -> {
+if (service.equals(Steps.service(Step.PAYMENT)) && new OrderRef(order).customer().equals(customer)) {
+throw new IllegalStateException("a drill: this node was started with --drill-poison-customer");
+}
+}));
+}
 }

@@ -21,7 +21,7 @@ import larkspur.api.Keys;
 import larkspur.feed.Feed;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.storage.FileDisk;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;

@@ -12,7 +12,7 @@ import larkspur.api.v1.NodeReport;
 import larkspur.node.v1.NodeMessage;
 import larkspur.platform.Network.Topic;
 import larkspur.replication.Stores;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.gate.Gate;
 
 /** Describes this node to operators, and asks other nodes to describe themselves. */

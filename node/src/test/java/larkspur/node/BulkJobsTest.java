@@ -64,7 +64,7 @@ class BulkJobsTest {
         bench.payment.answer("authorized");
         bench.stock.answer("reserved");
         bench.shipping.answer("undeliverable");
-        bench.stock.caller().onInvalid(bench.stock, bench.stock.calls.removeFirst(), "refused");
+        bench.stock.refuse("refused");
         bench.payment.answer("already_captured");
         start.getStartJobBuilder().setVerb(Verb.DISMISS).getFilterBuilder().setService("stock");
 

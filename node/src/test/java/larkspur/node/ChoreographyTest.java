@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import larkspur.rules.Subject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -19,9 +20,9 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.node.RulesBench.Place;
+import larkspur.node.RulesBench.Sent;
+import larkspur.rules.Call;
 import larkspur.rules.Bytes;
-import larkspur.rules.Notice;
-import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
@@ -140,7 +141,7 @@ class ChoreographyTest {
             if (poison) {
                 place.park(event);
             } else {
-                place.service.onEvent(place, new Notice(event));
+                place.hear(event);
             }
         }
 
@@ -156,41 +157,39 @@ class ChoreographyTest {
             step.caller().onOutage(step, clock);
         }
 
-        private void end(Place step, Call call) {
-            boolean forward = call.getOperation().equals(step.caller().forwardOperation());
-            if (call.getDeadline() != 0 && call.getDeadline() <= bench.wallMillis) {
-                step.caller().onExpired(step, call);
+        private void end(Place step, Sent sent) { Subject order = sent.subject(); Call call = sent.call();
+            boolean forward = call.operation().equals(step.caller().forwardOperation());
+            if (call.deadline() != 0 && call.deadline() <= bench.wallMillis) {
+                step.caller().onExpired(step, order, call);
             } else if (troubled && forward && chance(0.15)) {
                 step.caller()
-                        .onDelayed(step, call, Duration.ofMillis(bench.random.nextInt(9000)), Duration.ofSeconds(1));
-                step.calls.add(call);
+                        .onDelayed(step, order, call, Duration.ofMillis(bench.random.nextInt(9000)), Duration.ofSeconds(1));
+                step.calls.add(sent);
             } else if (troubled && forward && chance(0.35)) {
-                boolean inDoubt = call.getInDoubt() || chance(0.6);
+                boolean inDoubt = call.inDoubt() || chance(0.6);
                 if (inDoubt && chance(0.5)) {
-                    execute(call);
+                    execute(sent);
                 }
                 step.caller()
-                        .onAbandoned(step, call.toBuilder().setInDoubt(inDoubt).build(), "down");
-            } else if (troubled && !call.getInDoubt() && chance(0.08)) {
-                step.caller().onInvalid(step, call, "400");
+                        .onAbandoned(step, order, call.withDoubt(inDoubt), "down");
+            } else if (troubled && !call.inDoubt() && chance(0.08)) {
+                step.caller().onInvalid(step, order, call, "400");
             } else {
                 step.caller()
-                        .onVerdict(
-                                step,
-                                call,
+                        .onVerdict(step, order, call,
                                 Verdict.newBuilder()
-                                        .setResult(execute(call))
-                                        .setExpiresAt(expiries.getOrDefault(call.getKey(), 0L))
+                                        .setResult(execute(sent))
+                                        .setExpiresAt(expiries.getOrDefault(sent.key(), 0L))
                                         .build());
             }
         }
 
-        private String execute(Call call) {
+        private String execute(Sent call) {
             String of =
-                    Bytes.decode(ProviderRequest.parser(), call.getRequest()).getOf();
-            String result = verdicts.get(call.getKey());
+                    call.of();
+            String result = verdicts.get(call.key());
             if (result == null) {
-                result = switch (call.getOperation()) {
+                result = switch (call.operation()) {
                     case "authorize" -> forward(call, "authorized", "declined");
                     case "reserve" -> forward(call, "reserved", "out_of_stock");
                     case "book" -> forward(call, "booked", "undeliverable");
@@ -205,19 +204,19 @@ class ChoreographyTest {
                         yield "nothing";
                     }
                 };
-                verdicts.put(call.getKey(), result);
+                verdicts.put(call.key(), result);
             }
             return result;
         }
 
-        private String forward(Call call, String yes, String no) {
-            assertThat(live).doesNotContainValue(call.getOperation());
+        private String forward(Sent call, String yes, String no) {
+            assertThat(live).doesNotContainValue(call.operation());
             if (chance(0.1)) {
                 return no;
             }
             if (holdsExpire && yes.equals("authorized")) {
                 expiries.put(
-                        call.getKey(), bench.wallMillis + Duration.ofHours(2).toMillis());
+                        call.key(), bench.wallMillis + Duration.ofHours(2).toMillis());
             } else if (holdsExpire) {
                 assertThat(live.keySet())
                         .as("a hold that has not expired")
@@ -227,7 +226,7 @@ class ChoreographyTest {
                 assertThat(live).containsValues("authorize", "reserve");
                 assertThat(++bookings).isOne();
             }
-            live.put(call.getKey(), call.getOperation());
+            live.put(call.key(), call.operation());
             return yes;
         }
 
@@ -244,7 +243,7 @@ class ChoreographyTest {
             if (now.getHold() == Hold.NONE) {
                 assertThat(live).doesNotContainValue("authorize");
                 assertThat(bench.payment.calls)
-                        .noneMatch(call -> call.getOperation().equals("authorize"));
+                        .noneMatch(call -> call.operation().equals("authorize"));
             }
             if (now.getCharge() == Charge.UNCHARGED || now.getCharge() == Charge.FAILED) {
                 assertThat(captures).isZero();

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.platform.Network.Topic;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.node.RulesBench.Sent;
 import larkspur.intake.FeedMode;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Action;
@@ -37,9 +38,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
-import larkspur.rules.Notice;
 import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
@@ -57,7 +56,7 @@ class IntakeTest {
         Order order = shop.place("key");
         Envelope resume = overtakeAReplay(shop, order);
         shop.payment.answer("nothing");
-        shop.payment.service.onEvent(shop.payment, new Notice(resume));
+        shop.payment.hear(resume);
         shop.payment.answer("authorized");
 
         assertThat(shop.read(order).getHold().name()).isEqualTo("HELD");
@@ -69,7 +68,7 @@ class IntakeTest {
         Order order = shop.place("key");
         Envelope resume = overtakeAReplay(shop, order);
         shop.payment.park(shop.payment.waitingSenders().getFirst().remove());
-        shop.payment.service.onEvent(shop.payment, new Notice(resume));
+        shop.payment.hear(resume);
         shop.payment.answer("nothing");
 
         assertThat(shop.payment.calls).hasSize(1);
@@ -81,7 +80,7 @@ class IntakeTest {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");
         shop.deliverAll();
-        shop.payment.caller().onAbandoned(shop.payment, shop.payment.calls.removeFirst(), "down");
+        shop.payment.giveUp(false);
         shop.intake.park(shop.intake.waitingSenders().getFirst().remove());
         assertThat(shop.read(order).getStatus()).isEqualTo(Status.STUCK);
 
@@ -130,7 +129,7 @@ class IntakeTest {
         bench.deliverAll();
         for (String result : results) {
             Verdict verdict = Verdict.newBuilder().setResult(result).build();
-            assertThatThrownBy(() -> step.caller().onVerdict(step, step.calls.getFirst(), verdict))
+            Sent sent = step.calls.getFirst(); assertThatThrownBy(() -> step.caller().onVerdict(step, sent.subject(), sent.call(), verdict))
                     .isInstanceOf(UnreadableException.class);
         }
     }
@@ -478,13 +477,13 @@ class IntakeTest {
         bench.wallMillis++;
         assertThat(bench.ask(replay).getOrder().getHold()).isEqualTo(Hold.UNKNOWN);
         bench.deliverAll();
-        assertThat(bench.payment.calls).map(Call::getOperation).containsExactly("void");
+        assertThat(bench.payment.calls).map(Sent::operation).containsExactly("void");
         bench.payment.answer("voided");
-        assertThat(bench.payment.calls).map(Call::getOperation).containsExactly("authorize");
+        assertThat(bench.payment.calls).map(Sent::operation).containsExactly("authorize");
         assertThat(bench.stock.calls).isEmpty();
 
         bench.payment.answer(Verdict.newBuilder().setResult("authorized").setExpiresAt(bench.wallMillis + 24 * hour));
-        assertThat(bench.stock.calls).map(Call::getDeadline).containsExactly(bench.wallMillis + 23 * hour);
+        assertThat(bench.stock.calls).map(sent -> sent.call().deadline()).containsExactly(bench.wallMillis + 23 * hour);
         assertThat(bench.read(order))
                 .extracting(Order::getStatus, Order::getHold)
                 .containsExactly(Status.REPLAYING, Hold.HELD);
@@ -542,7 +541,7 @@ class IntakeTest {
         shop.payment.abandon(true);
         shop.ask(replay);
         Envelope resume = shop.payment.waitingSenders().getFirst().remove();
-        shop.payment.caller().onInvalid(shop.payment, shop.payment.calls.removeFirst(), "400");
+        shop.payment.refuse("400");
         shop.deliverAll();
         shop.ask(replay);
         return resume;

@@ -1,5 +1,7 @@
 package larkspur.node;
 
+import java.util.stream.Stream;
+import larkspur.saga.transactions.Slots;
 import com.google.protobuf.ByteString;
 import java.net.URI;
 import java.nio.file.Path;
@@ -23,8 +25,8 @@ import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
-import larkspur.saga.Surroundings;
-import larkspur.saga.TableByte;
+import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.transactions.TableByte;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedProcess;
@@ -42,7 +44,10 @@ final class LoneNode {
     /** By number. */
     private static final List<String> SERVICES = List.of("payment", "stock", "shipping", "intake");
 
-    private static final HexFormat HEX = HexFormat.of();
+    /** Stands for the service in the rows of slots, whose tables are written as R for records and S for bodies. */
+private static final String SLOTS = "slots";
+
+private static final HexFormat HEX = HexFormat.of();
 
     private final Simulation simulation = new Simulation(1);
     private Store led;
@@ -94,8 +99,7 @@ final class LoneNode {
 
     List<String> rows() {
         List<String> rows = new ArrayList<>();
-        for (String service : SERVICES) {
-            for (char table : TableByte.TABLES.toCharArray()) {
+        for (String service : Stream.concat(SERVICES.stream(), Stream.of(SLOTS)).toList()) { for (char table : (service.equals(SLOTS) ? "RS" : TableByte.TABLES).toCharArray()) {
                 ByteString name = firstByte(service, table);
                 led.scan(
                         name,
@@ -157,7 +161,7 @@ final class LoneNode {
                 cluster);
     }
 
-    private static ByteString firstByte(String service, char table) {
+    private static ByteString firstByte(String service, char table) { if (service.equals(SLOTS)) { return Bytes.ofByte(table == 'R' ? Slots.RECORDS : Slots.BODIES); }
         return Bytes.ofByte(TableByte.of(SERVICES.indexOf(service), table));
     }
 

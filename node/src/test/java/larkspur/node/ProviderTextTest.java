@@ -3,7 +3,7 @@ package larkspur.node;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
-import larkspur.events.v1.ProviderRequest;
+import larkspur.events.Operation;
 import larkspur.payment.Payment;
 import larkspur.rules.v1.Verdict;
 import larkspur.shipping.Shipping;
@@ -17,10 +17,8 @@ class ProviderTextTest {
     void anUnknownResultIsNotQuoted() {
         Verdict verdict =
                 Verdict.newBuilder().setResult("no such card: tok_123").build();
-        for (StepRules rules : List.of(new Payment(), new Stock(), new Shipping())) {
-            String operation = rules.operations().forward();
-            assertThatThrownBy(() -> rules.outcome(operation, ProviderRequest.getDefaultInstance(), verdict, 0))
-                    .hasMessageContaining(operation)
+        for (Operation operation : Operation.values()) { assertThatThrownBy(() -> operation.resultIn(verdict))
+                    .hasMessageContaining(operation.word())
                     .hasMessageNotContaining("tok_123");
         }
     }

@@ -1,5 +1,13 @@
 package larkspur.node;
 
+import larkspur.rules.CallKey;
+import larkspur.events.CallRequest;
+import java.util.function.Consumer;
+import larkspur.rules.Layout;
+import larkspur.events.OrderRef;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
+import larkspur.rules.Subject;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
@@ -30,12 +38,13 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.rules.Bytes;
 import larkspur.rules.Caller;
-import larkspur.rules.Notice;
+import larkspur.rules.Call;
+import larkspur.events.Operation;
+import larkspur.rules.Message;
 import larkspur.rules.Service;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
 import larkspur.shipping.Shipping;
@@ -58,7 +67,7 @@ final class RulesBench {
     boolean shortOfDisk;
     int shard;
     int incarnation = 1;
-    private int keys;
+    
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
@@ -118,17 +127,31 @@ final class RulesBench {
     void deliverAll() {
         while (places.stream().anyMatch(place -> !place.waitingSenders().isEmpty())) {
             for (Place place : places) {
-                place.waitingSenders().forEach(events -> place.service.onEvent(place, new Notice(events.remove())));
+                place.waitingSenders().forEach(events -> place.hear(events.remove()));
             }
         }
     }
 
-    /** One service's store, and the transaction on it. */
+    record Sent(Subject subject, Call call) {
+        String operation() { return call.operation().word(); }
+
+        String key() { return text(call.key(), call.operation()); }
+
+        /** The key of the call that it captures or undoes, or "". */
+        String of() {
+            CallKey of = CallRequest.in(call).of();
+            return of == null ? "" : text(of, Operation.of(call).forward());
+        }
+
+        private String text(CallKey key, Call.Operation operation) { return key.text(new OrderRef(subject.key()).id(), operation); }
+    }
+
+    /** One service's store, and the transaction on it. Each state and call passes through both of its stored forms. */
     final class Place implements Transaction {
         final Service service;
         final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
-        final List<Call> calls = new ArrayList<>();
-        final List<Call> lookUps = new ArrayList<>();
+        final List<Sent> calls = new ArrayList<>();
+        final List<Subject> lookUps = new ArrayList<>();
         final Map<ByteString, List<Envelope>> parked = new HashMap<>();
         private final Map<String, Deque<Envelope>> inbox = new LinkedHashMap<>();
 
@@ -146,7 +169,19 @@ final class RulesBench {
 
         void park(Envelope event) {
             parked.computeIfAbsent(event.getSubject(), _ -> new ArrayList<>()).add(event);
-            service.onParked(this, event, "poison");
+            service.onParked(this, new Message(subject(event.getSubject()), event), "poison"); }
+
+        void hear(Envelope event) { service.onEvent(this, new Message(subject(event.getSubject()), event)); }
+
+        /** The provider finds the oldest call invalid. */
+        void refuse(String error) {
+            Sent sent = calls.removeFirst();
+            caller().onInvalid(this, sent.subject(), sent.call(), error);
+        }
+
+        void giveUp(boolean inDoubt) {
+            Sent sent = calls.removeFirst();
+            caller().onAbandoned(this, sent.subject(), sent.call().withDoubt(inDoubt), "down");
         }
 
         /** Answers the oldest call, and lets all that follows from it happen. */
@@ -156,16 +191,13 @@ final class RulesBench {
 
         void answer(Verdict.Builder verdict) {
             deliverAll();
-            caller().onVerdict(this, calls.removeFirst(), verdict.build());
+            Sent sent = calls.removeFirst(); caller().onVerdict(this, sent.subject(), sent.call(), verdict.build());
             deliverAll();
         }
 
         void abandon(boolean inDoubt) {
             deliverAll();
-            caller().onAbandoned(
-                            this,
-                            calls.removeFirst().toBuilder().setInDoubt(inDoubt).build(),
-                            "down");
+            giveUp(inDoubt);
             deliverAll();
         }
 
@@ -217,8 +249,34 @@ final class RulesBench {
         }
 
         @Override
-        public void publish(Notice notice) {
-            Envelope event = notice.envelope();
+        public Subject subject(ByteString key) { return new Subject(key); }
+
+        @Override
+        public Subject newSubject(ByteString key) { return new Subject(key); }
+
+        @Override
+        public <S> S get(Layout<S> layout, Subject subject) { return layout.load(this, subject); }
+
+        @Override
+        public <S> S getIfInSlot(Layout<S> layout, Subject subject) { return null; }
+
+        @Override
+        public <S> void set(Layout<S> layout, Subject subject, S state) {
+            S reread = state == null ? null : layout.read(recordOf(record -> layout.write(state, record)));
+            layout.store(this, subject, reread, rows.containsKey(Bytes.ofByte('s').concat(subject.key())));
+        }
+
+        private static RecordReader recordOf(Consumer<RecordWriter> writer) {
+            RecordWriter record = new RecordWriter();
+            writer.accept(record);
+            return new RecordReader(record.view());
+        }
+
+        @Override
+        public void awaitChange(Subject subject) {}
+
+        @Override
+        public void publish(Message message) { Envelope event = message.envelope();
             if (!service.publishes().contains(event.getType())) {
                 throw new AssertionError(service.name() + " doesn't declare event " + event.getType());
             }
@@ -232,19 +290,15 @@ final class RulesBench {
         }
 
         @Override
-        public void call(Call call) {
-            calls.add(
-                    call.getKey().isEmpty()
-                            ? call.toBuilder()
-                                    .setKey("key-" + ++keys)
-                                    .clearInDoubt()
-                                    .build()
-                            : call);
+        public void call(Subject subject, Call call) {
+            Call.Format format = caller().callFormat();
+            Call reread = format.read(recordOf(record -> format.write(call, record)));
+            Subject fresh = subject(subject.key());
+            calls.add(new Sent(fresh, format.load(fresh, format.store(subject, reread))));
         }
 
         @Override
-        public void lookUp(Call call) {
-            lookUps.add(call);
+        public void lookUp(Subject subject, long token) { lookUps.add(subject);
         }
 
         @Override

@@ -30,8 +30,8 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
-import larkspur.rules.v1.Call;
-import larkspur.saga.v1.Task;
+import larkspur.saga.v1.StoredTask;
+import larkspur.rules.v1.StoredCall;
 import larkspur.step.v1.StepRow;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -101,7 +101,7 @@ class StoredFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = "0.1.0")
     void aShardOfAnEarlierReleaseIsReadAndSettled(String release) throws IOException {
-        settle(Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows")));
+        List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows")); rows.forEach(this::recall); settle(rows);
     }
 
     @Test
@@ -115,9 +115,8 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("CFHPTabdejknopstu");
+                .isEqualTo("CFHPRSTabdejknopstu");
         calls.clear();
-        ledgers.clear();
         troubles.clear();
         settle(rows);
     }
@@ -163,7 +162,6 @@ class StoredFormatsTest {
     }
 
     private void settle(List<String> rows) {
-        rows.forEach(this::recall);
         node = new LoneNode(rows, Optional.empty(), this::provider);
         node.run(Duration.ofSeconds(5));
         assertThat(deadLetters())
@@ -192,7 +190,7 @@ class StoredFormatsTest {
                 .map(action -> action.getJob().getId())
                 .startsWith("the-rest", "waiting-for-room", "")
                 .hasSize(19);
-        assertThat(node.rows()).as("what the steps still hold").noneMatch(row -> row.matches("\\w+ [FPTs] .*"));
+        assertThat(node.rows()).as("what the steps still hold").noneMatch(row -> row.matches("\\w+ [FPRSTs] .*"));
     }
 
     private List<String> deadLetters() {
@@ -258,7 +256,9 @@ class StoredFormatsTest {
         Optional<HttpClient.Result> trouble =
                 troubles.computeIfAbsent(order, _ -> nextTrouble).get(operation);
         if (trouble != null) {
-            return trouble.orElse(null);
+ // Every call that is left in doubt turns out to have executed.
+ if (!operation.equals("lookup") && trouble.filter(HttpResponse.class::isInstance).isEmpty()) { executed(request.headers().get("idempotency-key")); }
+ return trouble.orElse(null);
         }
         if (!operation.equals("lookup")) {
             executed(request.headers().get("idempotency-key"));
@@ -275,11 +275,11 @@ class StoredFormatsTest {
             executed(step.getKey());
             recall(step.getRefused().toBuilder().clearInDoubt().build());
         } else if (parts[1].equals("T")) {
-            recall(Bytes.decode(Task.parser(), ByteString.fromHex(parts[3])).getCall());
+            recall(Bytes.decode(StoredTask.parser(), ByteString.fromHex(parts[3])).getCall());
         }
     }
 
-    private void recall(Call call) {
+    private void recall(StoredCall call) {
         executed(Bytes.decode(ProviderRequest.parser(), call.getRequest()).getOf());
         executed(call.getInDoubt() ? call.getKey() : "");
     }

@@ -1,12 +1,16 @@
 package larkspur.providers;
 
+import larkspur.rules.CallKey;
+import larkspur.events.CallRequest;
+import larkspur.rules.Subject;
+import larkspur.events.Operation;
 import java.util.Locale;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.PackedBasket.Text;
 import larkspur.events.v1.ProviderRequest;
 import larkspur.rules.Bytes;
-import larkspur.rules.v1.Call;
+import larkspur.rules.Call;
 import larkspur.transport.BodyBytes;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -51,42 +55,41 @@ final class CallBodies {
     private final PackedBasket basket = new PackedBasket();
     private final PackedBasket.Sink utf8 = json::writeUTF8String;
 
-    byte[] of(Call call) {
-        ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
-        basket.read(request.getBasket());
-        // All that can fail on a bad row is done before the generator is touched, which would be left in mid-object.
-        begin(call);
-        if (!request.hasBasket()) {
-            name(Field.OF).writeString(request.getOf());
-        }
-        if (!request.getCurrency().isEmpty()) {
-            name(Field.AMOUNT).writeNumber(request.getAmount());
-            name(Field.CURRENCY).writeString(request.getCurrency());
-        }
-        switch (call.getOperation()) {
-            case "authorize" -> card(request);
-            case "reserve" -> lines();
-            case "book" -> {
-                lines();
-                address();
-            }
-            default -> {}
-        }
-        return finish();
-    }
+    byte[] of(Subject order, String id, Call call) {
+Operation operation = Operation.of(call);
+CallRequest request = CallRequest.in(call);
+CallKey of = request.of();
+if (of == null) {
+// All that can fail on a bad row is done before the generator is touched, which would be left in mid-object.
+basket.read(order.body());
+}
+begin(order, id);
+if (of != null) {
+name(Field.OF).writeString(of.text(id, operation.forward()));
+}
+if (!request.currency().isEmpty()) {
+name(Field.AMOUNT).writeNumber(request.amount());
+name(Field.CURRENCY).writeString(request.currency());
+}
+switch (operation) {
+case AUTHORIZE -> card(request);
+case RESERVE -> lines();
+case BOOK -> { lines(); address(); }
+case CAPTURE, VOID, RELEASE, UNBOOK -> {}
+}
+return finish();
+}
 
-    byte[] lookUp(Call call) {
-        begin(call);
-        if (!call.getKey().isEmpty()) {
-            name(Field.CLOSE).writeString(call.getKey());
-        }
-        return finish();
-    }
+    /** @param close a key, or "" */
+byte[] lookUp(Subject order, String id, String close) {
+begin(order, id);
+if (!close.isEmpty()) { name(Field.CLOSE).writeString(close); }
+return finish();
+}
 
-    private void begin(Call call) {
-        String customer = new OrderRef(call.getSubject()).customer();
+    private void begin(Subject order, String id) { String customer = new OrderRef(order.key()).customer();
         json.writeStartObject();
-        name(Field.ORDER).writeString(call.getReference());
+        name(Field.ORDER).writeString(id);
         name(Field.CUSTOMER).writeString(customer);
     }
 
@@ -95,8 +98,8 @@ final class CallBodies {
         return bytes.take();
     }
 
-    private void card(ProviderRequest request) {
-        name(Field.PAYMENT_TOKEN).writeString(request.getPaymentToken());
+    private void card(CallRequest request) {
+        name(Field.PAYMENT_TOKEN).writeString(request.paymentToken());
         name(Field.SKUS).writeStartArray();
         for (int i = 0; i < basket.lines(); i++) {
             basket.sku(i, utf8);

@@ -1,5 +1,7 @@
 package larkspur.providers;
 
+import org.jspecify.annotations.Nullable;
+import larkspur.rules.Subject;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -8,8 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
-import larkspur.rules.v1.Call;
-import larkspur.saga.Provider;
+import larkspur.rules.Call;
+import larkspur.saga.calls.Provider;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -23,7 +25,7 @@ public final class HttpProvider implements Provider {
     private final Duration timeout;
     private final CallBodies bodies = new CallBodies();
     private final Function<byte[], Answer> readVerdict = new Verdicts()::read;
-    private final Map<String, String> paths = new HashMap<>();
+    private final Map<Call.Operation, String> paths = new HashMap<>();
     /** A ping names no customer, so it goes where a call last failed. */
     private HttpClient suspect;
 
@@ -35,42 +37,40 @@ public final class HttpProvider implements Provider {
     }
 
     @Override
-    public void send(Call call, Consumer<Answer> callback) {
-        String path = paths.computeIfAbsent(call.getOperation(), operation -> "/v1/" + operation);
-        Headers headers = traced(call, JSON.with("idempotency-key", call.getKey()));
-        exchange(call, new HttpRequest("POST", path, "", headers, bodies.of(call)), readVerdict, callback);
-    }
+    public void send(Subject order, Call call, Consumer<Answer> callback) {
+String id = new OrderRef(order.key()).id();
+String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
+Headers headers = traced(order, JSON.with("idempotency-key", call.key().text(id, call.operation())));
+exchange(order, new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)), readVerdict, callback);
+}
 
     @Override
-    public void close(Call call, Consumer<Answer> callback) {
-        String key = call.getKey();
-        lookUp(
-                call,
-                answer -> callback.accept(
-                        answer instanceof Listed listed ? Verdicts.find(listed.verdicts(), key) : answer));
-    }
+    public void close(Subject order, Call call, Consumer<Answer> callback) {
+String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
+lookUp(order, call, answer -> callback.accept(answer instanceof Listed listed ? Verdicts.find(listed.verdicts(), key) : answer));
+}
 
     @Override
-    public void lookUp(Call call, Consumer<Answer> callback) {
-        HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(call, JSON), bodies.lookUp(call));
+    public void lookUp(Subject order, @Nullable Call closing, Consumer<Answer> callback) {
+String id = new OrderRef(order.key()).id();
+String close = closing == null ? "" : closing.key().text(id, closing.operation());
+HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(order, JSON), bodies.lookUp(order, id, close));
         // A look-up that is turned down as invalid says nothing of the call that it is about.
-        exchange(
-                call,
-                lookup,
+        exchange(order, lookup,
                 Verdicts::list,
                 answer -> callback.accept(answer instanceof Invalid(String error) ? new Refused(error) : answer));
     }
 
     @Override
-    public void ping(String operation, Consumer<Boolean> callback) {
+    public void ping(Call.Operation operation, Consumer<Boolean> callback) {
         suspect.send(
-                HttpRequest.get("/v1/" + operation, Headers.NONE),
+                HttpRequest.get("/v1/" + operation.word(), Headers.NONE),
                 timeout,
                 result -> callback.accept(result instanceof HttpResponse response && response.status() == 200));
     }
 
-    private void exchange(Call call, HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
-        HttpClient region = regions.get(Buckets.shardOf(new OrderRef(call.getSubject()).bucket(), regions.size()));
+    private void exchange(Subject order, HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+        HttpClient region = regions.get(Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size()));
         // The request itself is not kept for as long as the provider takes.
         String path = request.path();
         region.send(request, timeout, result -> {
@@ -82,8 +82,8 @@ public final class HttpProvider implements Provider {
         });
     }
 
-    private static Headers traced(Call call, Headers headers) {
-        return call.getTraceparent().isEmpty() ? headers : headers.with("traceparent", call.getTraceparent());
+    private static Headers traced(Subject order, Headers headers) {
+        return order.traceparent().isEmpty() ? headers : headers.with("traceparent", order.traceparent());
     }
 
     private static Answer answer(String path, HttpClient.Result result, Function<byte[], Answer> reader) {

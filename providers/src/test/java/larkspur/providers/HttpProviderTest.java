@@ -1,5 +1,8 @@
 package larkspur.providers;
 
+import larkspur.rules.CallKey;
+import larkspur.events.CallRequest;
+import larkspur.rules.Subject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +14,12 @@ import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
-import larkspur.events.v1.ProviderRequest;
+import larkspur.events.Operation;
+import larkspur.rules.Call;
 import larkspur.platform.Buckets;
-import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Verdict;
-import larkspur.saga.Provider;
-import larkspur.saga.Provider.Answer;
+import larkspur.saga.calls.Provider;
+import larkspur.saga.calls.Provider.Answer;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -35,13 +38,13 @@ class HttpProviderTest {
                     .setPostalCode("1")
                     .setCountry("US"))
             .build();
-    private static final Call AUTHORIZE = call(
-            "authorize",
-            ProviderRequest.newBuilder()
-                    .setBasket(BASKET.toByteString())
-                    .setAmount(10)
-                    .setCurrency("USD")
-                    .setPaymentToken("tok_1"));
+    private static final OrderRef REF = OrderRef.of("c1", 1);
+    private static final Subject ORDER = new Subject(REF.key());
+    private static final Call AUTHORIZE = call(Operation.AUTHORIZE, CallRequest.toPay(10, "USD", "tok_1"));
+
+    static {
+        ORDER.learn(BASKET.toByteString(), "");
+    }
 
     private final List<HttpRequest> sent = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
@@ -49,13 +52,13 @@ class HttpProviderTest {
     @Test
     void eachProviderIsToldOnlyWhatItNeeds() {
         Provider provider = answering(new HttpClient.NotSent("down"));
-        provider.send(AUTHORIZE, answers::add);
-        provider.send(call("book", ProviderRequest.newBuilder().setBasket(BASKET.toByteString())), answers::add);
-        provider.send(call("capture", ProviderRequest.newBuilder().setOf("k0").setCurrency("USD")), answers::add);
-        provider.close(AUTHORIZE, answers::add);
+        provider.send(ORDER, AUTHORIZE, answers::add);
+        provider.send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(0)), answers::add);
+        provider.send(ORDER, call(Operation.CAPTURE, CallRequest.toPay(0, "USD", "").aimedAt(new CallKey(1, "k0"))), answers::add);
+        provider.close(ORDER, AUTHORIZE, answers::add);
 
         assertThat(sent)
-                .map(request -> request.path() + " " + new String(request.body(), UTF_8).replace('"', '\''))
+                .map(request -> request.path() + " " + new String(request.body(), UTF_8).replace(REF.id(), "o1").replace('"', '\''))
                 .containsExactly(
                         "/v1/authorize {'order':'o1','customer':'c1','amount':10,'currency':'USD','payment_token':'tok_1',"
                                 + "'skus':['TEA\\'POT']}",
@@ -78,7 +81,7 @@ class HttpProviderTest {
         "503,Refused"
     })
     void onlyDocumentedRefusalsAreCertain(int status, String expected) {
-        answering(response(status, "{}")).send(AUTHORIZE, answers::add);
+        answering(response(status, "{}")).send(ORDER, AUTHORIZE, answers::add);
         assertThat(answers.getFirst().getClass().getSimpleName()).isEqualTo(expected);
     }
 
@@ -103,8 +106,8 @@ class HttpProviderTest {
                 "{'verdicts':[{}]}"
             })
     void anUnreadableAnswerLeavesTheCallInDoubt(String body) {
-        answering(response(200, body)).send(AUTHORIZE, answers::add);
-        answering(response(200, body)).close(AUTHORIZE, answers::add);
+        answering(response(200, body)).send(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, body)).close(ORDER, AUTHORIZE, answers::add);
         assertThat(answers).hasSize(2).allMatch(Provider.InDoubt.class::isInstance);
     }
 
@@ -112,8 +115,8 @@ class HttpProviderTest {
     @ValueSource(strings = {"result", "tracking_number", "key", "operation"})
     void anOversizedFieldLeavesTheCallInDoubt(String field) {
         String verdict = "{'key':'k1','result':'booked','" + field + "':'" + "é".repeat(128) + "'}";
-        answering(response(200, verdict)).send(AUTHORIZE, answers::add);
-        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(AUTHORIZE, answers::add);
+        answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, answers::add);
         assertThat(answers)
                 .hasSize(2)
                 .containsOnly(new Provider.InDoubt("the answer's " + field + " is larger than 255 bytes"));
@@ -123,7 +126,7 @@ class HttpProviderTest {
     void anOversizedListIsNotCutShort() {
         String verdict = "{'key':'k0','result':'declined'}";
         answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))
-                .close(AUTHORIZE, answers::add);
+                .close(ORDER, AUTHORIZE, answers::add);
         assertThat(answers)
                 .containsExactly(new Provider.InDoubt("the answer's list of verdicts is larger than 65536 bytes"));
     }
@@ -132,8 +135,8 @@ class HttpProviderTest {
     void closingAdoptsOnlyTheVerdictOfItsOwnKey() {
         String other = "{'key':'k0','result':'declined'}";
         String own = "{'key':'k1','result':'authorized','expires_at':'1970-01-01T00:00:01Z','new_field':1}";
-        answering(response(200, "{'verdicts':[" + other + "]}")).close(AUTHORIZE, answers::add);
-        answering(response(200, "{'verdicts':[" + other + "," + own + "]}")).close(AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + other + "]}")).close(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + other + "," + own + "]}")).close(ORDER, AUTHORIZE, answers::add);
         assertThat(answers)
                 .containsExactly(
                         new Provider.Blocked(),
@@ -154,10 +157,10 @@ class HttpProviderTest {
                         })
                         .toList(),
                 Duration.ofSeconds(1));
-        provider.ping("authorize", _ -> {});
-        provider.send(AUTHORIZE, answers::add);
-        provider.close(AUTHORIZE, answers::add);
-        provider.ping("authorize", _ -> {});
+        provider.ping(Operation.AUTHORIZE, _ -> {});
+        provider.send(ORDER, AUTHORIZE, answers::add);
+        provider.close(ORDER, AUTHORIZE, answers::add);
+        provider.ping(Operation.AUTHORIZE, _ -> {});
 
         int own = Buckets.shardOf(Buckets.of("c1"), 8);
         assertThat(own).isPositive();
@@ -177,13 +180,5 @@ class HttpProviderTest {
                 status, "application/json", body.replace('\'', '"').getBytes(UTF_8));
     }
 
-    private static Call call(String operation, ProviderRequest.Builder request) {
-        return Call.newBuilder()
-                .setOperation(operation)
-                .setSubject(OrderRef.of("c1", 1).key())
-                .setReference("o1")
-                .setKey("k1")
-                .setRequest(request.build().toByteString())
-                .build();
-    }
+    private static Call call(Operation operation, CallRequest request) { return new Call(operation, request, new CallKey(1, "k1"), 0, false, 1, 0); }
 }

@@ -3,7 +3,7 @@ package larkspur.rules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import larkspur.rules.v1.Call;
+
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
 
@@ -13,41 +13,43 @@ import larkspur.rules.v1.Verdict;
  */
 public interface Caller extends Service {
     /** The one operation that has a retry budget. */
-    String forwardOperation();
+    Call.Operation forwardOperation();
 
     /** The operations that go first, and are tried until the provider answers. */
-    List<String> followUpOperations();
+    List<? extends Call.Operation> followUpOperations();
+
+Call.Format callFormat();
 
     /**
      * The call's key is the one that the verdict belongs to.
      *
      * @throws UnreadableException if the operation can't have this verdict
      */
-    void onVerdict(Transaction tx, Call call, Verdict verdict);
+    void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict);
 
     /** The provider will never take this request. It had no effect. */
-    void onInvalid(Transaction tx, Call call, String error);
+    void onInvalid(Transaction tx, Subject subject, Call call, String error);
 
     /** The provider's last word on the call's key is a verdict that the operation can't have. The call stays in doubt. */
-    void onUnusable(Transaction tx, Call call, String error);
+    void onUnusable(Transaction tx, Subject subject, Call call, String error);
 
     /** The call's deadline has passed. It may be in doubt. */
-    void onExpired(Transaction tx, Call call);
+    void onExpired(Transaction tx, Subject subject, Call call);
 
     /**
      * The call is of an earlier {@linkplain Transaction#incarnation incarnation}, so its key has been closed and its subject
      * looked up.
      *
-     * @return the call to make under its next key, or nothing if the verdicts have settled it
+     * @return the call to make, under a key that has not been used, or nothing if the verdicts have settled it
      * @throws UnreadableException as {@link #onVerdict} does
      */
-    Optional<Call> reconcile(Transaction tx, Call call, List<Verdict> verdicts);
+    Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts);
 
     /** A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is. */
-    void onAbandoned(Transaction tx, Call call, String error);
+    void onAbandoned(Transaction tx, Subject subject, Call call, String error);
 
     /** A forward call has failed and will be tried again. Calls that only wait for a provider that is down are not reported. */
-    void onDelayed(Transaction tx, Call call, Duration failingFor, Duration nextAttemptIn);
+    void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn);
 
     /** The forward operation went down, is still down, or came back. */
     void onOutage(Transaction tx, OutageClock clock);

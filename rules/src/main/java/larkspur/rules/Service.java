@@ -1,14 +1,15 @@
 package larkspur.rules;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Set;
-import larkspur.rules.v1.Call;
+
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
 
 /**
- * One service's rules: plain functions from a transaction and an input to effects. They do no I/O and keep no state but
- * rows, so one instance serves every shard. If a method throws, its transaction has no effect.
+ * One service's rules: plain functions from a transaction and an input to effects. They do no I/O and keep no state of
+ * their own, so one instance serves every shard. If a method throws, its transaction has no effect.
  */
 public interface Service {
     /** Also names its stores, so it never changes. */
@@ -22,19 +23,24 @@ public interface Service {
 
     Set<Integer> reactsTo();
 
+/** How it keeps its state of a subject, if it has any. */
+default Optional<Layout<?>> layout() {
+return Optional.empty();
+}
+
     /**
      * Handles an event, exactly once. One sender's events come in order, except that one which fails is tried again behind
      * those that follow it, and then parked. One without a subject is never parked, and is tried until it succeeds.
      *
      * @throws UnreadableException to have the event parked at once
      */
-    void onEvent(Transaction tx, Notice event);
+    void onEvent(Transaction tx, Message event);
 
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
-    void onParked(Transaction tx, Envelope event, String error);
+    void onParked(Transaction tx, Message event, String error);
 
     /** The answer to {@link Transaction#lookUp}: each provider's verdicts, in the order of their execution. */
-    default void onLookedUp(Transaction tx, Call call, List<Verdict> verdicts) {}
+    default void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {}
 
     /**
      * Does a bounded amount of background work, several times a second. Whatever may throw belongs inside a piece.

@@ -1,11 +1,12 @@
 package larkspur.rules;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import larkspur.rules.v1.Call;
+
 import larkspur.rules.v1.Envelope;
 
 /**
@@ -16,16 +17,31 @@ public interface Transaction extends Rows {
     /** The shard that the store belongs to. */
     int shard();
 
-    void publish(Notice event);
+    /** The subject with this key. Those that come with an event or an answer need no such look-up. */
+Subject subject(ByteString key);
+
+/** A subject that no service has heard of, so that none need look for its row. */
+Subject newSubject(ByteString key);
+
+/** This service's state of the subject, or null. It is a copy, and a change counts only once it is {@linkplain #set set}. */
+<S> @Nullable S get(Layout<S> layout, Subject subject);
+
+/** The same, but null unless the state is in a slot. Then the subject's row, which a scan may have found, is out of date. */
+<S> @Nullable S getIfInSlot(Layout<S> layout, Subject subject);
+
+/** Replaces the state that was read, or removes it. The object must not be changed afterwards. */
+<S> void set(Layout<S> layout, Subject subject, @Nullable S state);
+
+void publish(Message event);
 
     /** Records the intent to call the service's provider. */
-    void call(Call call);
+    void call(Subject subject, Call call);
 
     /**
-     * Asks the providers what they have done for the call's subject, and gives the answer to {@link Service#onLookedUp}. The
+     * Asks the providers what they have done for the subject, and gives the answer and the token to {@link Service#onLookedUp}. The
      * request is not stored, and is dropped if it fails or too many wait, so ask again for as long as the answer is needed.
      */
-    void lookUp(Call call);
+    void lookUp(Subject subject, long token);
 
     /**
      * From 1, and one more after each cold start: a start with no replica having stayed up. The disks may then be old copies, so
@@ -42,10 +58,10 @@ public interface Transaction extends Rows {
     /** Hands an event to this service again, in a transaction of its own that commits with this one. */
     void redeliver(Envelope event);
 
-    /** Holds back the reply to a request that may wait, and asks again when this row changes. */
-    default void awaitChange(Table<?> table, ByteString key) {
-        awaitChange(table, key, _ -> true);
-    }
+    /** Holds back the reply to a request that may wait, and asks again when this service's state of the subject is set. */
+void awaitChange(Subject subject);
+
+/** The same for a row. */ default void awaitChange(Table<?> table, ByteString key) { awaitChange(table, key, _ -> true); }
 
     /** The same, but a new row that fails the test is let pass. It runs at each write for each request, so keep it trivial. */
     <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters);

@@ -1,5 +1,8 @@
 package larkspur.saga;
 
+import larkspur.saga.calls.Provider;
+import larkspur.saga.calls.LedgerSource;
+import larkspur.saga.calls.Outlet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -25,9 +28,4 @@ public record Participant(Service service, Optional<Outlet> outlet, List<LedgerS
         return new Participant(service, outlet, List.of(sources));
     }
 
-    /** A provider that is only asked what it has done. */
-    public record LedgerSource(Provider provider, Gate gate) {}
-
-    /** The way out. The retry budget is how long a forward call may spend failing. */
-    public record Outlet(Caller caller, Provider provider, Gate gate, Duration retryBudget) {}
 }

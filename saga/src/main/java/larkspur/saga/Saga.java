@@ -1,5 +1,15 @@
 package larkspur.saga;
 
+import larkspur.saga.flow.Admission;
+import larkspur.saga.messaging.Inbox;
+import larkspur.saga.calls.InheritedVerdicts;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.routing.Placement;
+import larkspur.saga.routing.RequestServer;
+import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.flow.Share;
+import larkspur.saga.transactions.Surroundings;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,17 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in running the services: it works on the stores that it leads, and reaches the others. Use it on the loop. */
 public final class Saga {
-    /** How often waiting work is looked at again when nothing else prompts it. */
-    static final Duration UPKEEP_PERIOD = Duration.ofMillis(100);
-
     private final Surroundings world;
     private final Placement placement;
     private final List<Participant> participants;
-    private final Post post;
-    private final Map<StoreId, Reign> reigns = new HashMap<>();
+    private final LeaderRouter router;
+    private final Map<StoreId, ServiceRuntime> runtimes = new HashMap<>();
     private final Map<String, Share> shares = new HashMap<>();
-    private final Map<StoreId, Inheritance> inheritances = new HashMap<>();
-    private final Map<String, Requests<?, ?>> desks = new HashMap<>();
+    private final Map<StoreId, InheritedVerdicts> inheritances = new HashMap<>();
+    private final Map<String, Requests<?, ?>> requestsByService = new HashMap<>();
 
     public Saga(Surroundings world, Stores stores, Placement placement, List<Participant> participants) {
         if (participants.stream()
@@ -40,7 +47,7 @@ public final class Saga {
         this.world = world;
         this.placement = placement;
         this.participants = List.copyOf(participants);
-        this.post = new Post(world, stores, placement, this::receive);
+        this.router = new LeaderRouter(world, stores, placement, this::receive);
     }
 
     /**
@@ -53,39 +60,29 @@ public final class Saga {
             Answerer<Q, R> service, BooleanSupplier overloaded, int floorPerSecond) {
         Admission admission = new Admission(world.loop(), overloaded, floorPerSecond);
         Requests<Q, R> requests =
-                new Requests<>(world, post, service, new Desk<>(world, service, this::reign, admission), admission);
-        desks.put(service.name(), requests);
+                new Requests<>(world, router, service, new RequestServer<>(world, service, this::storeOf, admission), admission);
+        requestsByService.put(service.name(), requests);
         return requests;
     }
 
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(StoreId group, Store store) {
-        Term term = new Term(store);
-        List<Reign> begun = new ArrayList<>();
-        for (Participant participant : participants) {
-            StoreId id = new StoreId(participant.service().name(), group.shard());
-            if (placement.groupOf(id).equals(group)) {
-                Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
-                Reign reign = new Reign(
-                        world,
-                        post,
-                        id,
-                        term,
-                        share,
-                        inheritance(id),
-                        participant,
-                        subscribersOf(participant.service()));
-                reigns.put(id, reign);
-                begun.add(reign);
-            }
-        }
-        term.begin(begun);
-        return term;
-    }
+List<ServiceRuntime.Setup> setups = new ArrayList<>();
+for (Participant participant : participants) {
+StoreId id = new StoreId(participant.service().name(), group.shard());
+if (placement.groupOf(id).equals(group)) {
+Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
+setups.add(new ServiceRuntime.Setup(id, participant, subscribersOf(participant.service()), share, inheritance(id)));
+}
+}
+GroupRuntime runtime = new GroupRuntime(world, router, store, setups);
+runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
+return runtime;
+}
 
     /** The node that is believed to lead a store. */
     public int leaderOf(StoreId store) {
-        return post.leadership(store).node();
+        return router.leadership(store).node();
     }
 
     private List<Service> subscribersOf(Service sender) {
@@ -96,32 +93,37 @@ public final class Saga {
                 .toList();
     }
 
-    private Inheritance inheritance(StoreId id) {
-        return inheritances.computeIfAbsent(id, _ -> new Inheritance(world.loop()));
+    private InheritedVerdicts inheritance(StoreId id) {
+        return inheritances.computeIfAbsent(id, _ -> new InheritedVerdicts(world.loop()));
     }
 
-    private @Nullable Reign reign(StoreId id) {
-        Reign reign = reigns.get(id);
-        return reign != null && reign.isCurrent() ? reign : null;
-    }
+    private @Nullable ServiceRuntime runtimeOf(StoreId id) {
+ServiceRuntime runtime = runtimes.get(id);
+return runtime != null && runtime.store.isCurrent() ? runtime : null;
+}
+
+private @Nullable ServiceStore storeOf(StoreId id) {
+ServiceRuntime runtime = runtimeOf(id);
+return runtime == null ? null : runtime.store;
+}
 
     private void receive(int from, StoreId id, SagaMessage message) {
-        Reign reign = reign(id);
-        Requests<?, ?> desk = desks.get(id.service());
+        ServiceRuntime runtime = runtimeOf(id);
+        Requests<?, ?> requests = requestsByService.get(id.service());
         if (message.hasDelivery()) {
-            if (reign == null) {
-                Inbox.turnDown(post, from, id, message.getDelivery());
+            if (runtime == null) {
+                Inbox.turnDown(router, from, id, message.getDelivery());
             } else {
-                reign.inbox().receive(from, message.getDelivery());
+                runtime.inbox.receive(from, message.getDelivery());
             }
-        } else if (message.hasReceipt() && reign != null) {
-            reign.outbox().acknowledge(message.getReceipt());
+        } else if (message.hasReceipt() && runtime != null) {
+            runtime.outbox.acknowledge(message.getReceipt());
         } else if (message.hasBequest()) {
             inheritance(id).take(message.getBequest());
-        } else if (message.hasQuestion() && desk != null) {
-            desk.serve(from, id, message.getQuestion());
-        } else if (message.hasResponse() && desk != null) {
-            desk.take(id.shard(), message.getResponse());
+        } else if (message.hasQuestion() && requests != null) {
+            requests.serve(from, id, message.getQuestion());
+        } else if (message.hasResponse() && requests != null) {
+            requests.take(id.shard(), message.getResponse());
         }
     }
 }

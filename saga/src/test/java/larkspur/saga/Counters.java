@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import larkspur.rules.Answerer;
 import larkspur.rules.Bytes;
-import larkspur.rules.Notice;
 import larkspur.rules.Table;
+import larkspur.rules.Message;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
 
@@ -57,7 +57,7 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
     }
 
     @Override
-    public void onEvent(Transaction tx, Notice event) {
+    public void onEvent(Transaction tx, Message event) {
         long number = Bytes.longAt(event.envelope().getPayload(), 0);
         add(tx, "sum", number);
         if (add(tx, "taken", 1) != number) {
@@ -67,7 +67,7 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
     }
 
     @Override
-    public void onParked(Transaction tx, Envelope event, String error) {
+    public void onParked(Transaction tx, Message event, String error) {
         reportingBug.run();
         add(tx, "parked", 1);
     }
@@ -77,17 +77,17 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
         switch (request.getValue()) {
             case "emit" -> {
                 ByteString payload = Bytes.of(add(tx, "emit", 1)).concat(ByteString.copyFrom(new byte[PAYLOAD_BYTES]));
-                tx.publish(new Notice(Envelope.newBuilder()
+                publish(tx, Envelope.newBuilder()
                         .setType(1)
                         .setSubject(SUBJECT)
                         .setPayload(payload)
-                        .build()));
+                        .build());
             }
             case "tick" ->
-                tx.publish(new Notice(
-                        Envelope.newBuilder().setType(1).setPayload(Bytes.of(1)).build()));
+                publish(tx, 
+                        Envelope.newBuilder().setType(1).setPayload(Bytes.of(1)).build());
             case "noise" ->
-                tx.publish(new Notice(Envelope.newBuilder().setType(2).build()));
+                publish(tx, Envelope.newBuilder().setType(2).build());
             case "replay" -> tx.takeParked(SUBJECT).forEach(tx::redeliver);
             case "emitted" -> {
                 return UInt64Value.of(count(tx, "emit"));
@@ -130,7 +130,9 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
         return UInt64Value.parser();
     }
 
-    private static long count(Transaction tx, String name) {
+    private static void publish(Transaction tx, Envelope event) { tx.publish(new Message(tx.subject(event.getSubject()), event)); }
+
+private static long count(Transaction tx, String name) {
         return COUNTS.getOrEmpty(tx, ByteString.copyFromUtf8(name)).getValue();
     }
 

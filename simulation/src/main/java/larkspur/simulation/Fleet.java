@@ -31,7 +31,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -289,7 +289,7 @@ final class Fleet {
                         "cluster",
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
                         settings),
-                new Surroundings(node, loop, process.ticker(), network, clock, random),
+                new Surroundings(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, stores),
                 cluster.disk(node),
                 List.of(client(process, Provider.PAYMENT)),

@@ -1,18 +1,19 @@
 package larkspur.simulation;
 
+import larkspur.saga.transactions.Drill;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import larkspur.events.OrderRef;
 import larkspur.replication.Store;
-import larkspur.saga.TableByte;
+import larkspur.saga.transactions.TableByte;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bug in any service's rules, which throw when they load one customer's orders. A node's own drill reaches only payment's
  * events. This reaches verdicts, requests, bulk jobs and the reporting of a parked event too, always or now and then.
  */
-final class Poison {
+final class Poison implements Drill {
     private static final ByteString CUSTOMER = OrderRef.prefixOf(Fleet.POISONED_CUSTOMER);
 
     /** Intake's orders, and a step's rows. */
@@ -30,16 +31,21 @@ final class Poison {
         shares.put(service, share);
     }
 
+    @Override
+    public void onRead(String service, ByteString subject) {
+        double share = shares.getOrDefault(service, 0.0);
+        if (share > 0 && subject.startsWith(CUSTOMER) && dice.chance(share)) {
+            throw new IllegalStateException("a drill");
+        }
+    }
+
+    /** Reaches the rules that read a row itself, and not the state in it. */
     Store lace(Store store) {
         return new SameStore(store) {
             @Override
             public @Nullable ByteString get(ByteString key) {
-                double share = shares.getOrDefault(Plan.SERVICES.get(TableByte.service(key.byteAt(0))), 0.0);
-                if (share > 0
-                        && TABLES.indexOf(TableByte.table(key.byteAt(0))) >= 0
-                        && key.substring(1).startsWith(CUSTOMER)
-                        && dice.chance(share)) {
-                    throw new IllegalStateException("a drill");
+                byte first = key.byteAt(0);
+ if (TableByte.service(first) < Plan.SERVICES.size() && TABLES.indexOf(TableByte.table(first)) >= 0) { onRead(Plan.SERVICES.get(TableByte.service(first)), key.substring(1));
                 }
                 return super.get(key);
             }

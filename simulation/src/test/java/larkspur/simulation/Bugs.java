@@ -17,7 +17,7 @@ import larkspur.replication.Store;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Envelope;
 import larkspur.rules.Bytes;
-import larkspur.saga.TableByte;
+import larkspur.saga.transactions.TableByte;
 import larkspur.saga.v1.StoreHeader;
 import larkspur.testkit.Tap;
 import larkspur.transport.HttpClient;

@@ -1,5 +1,7 @@
 package larkspur.loyalty;
 
+import larkspur.rules.Message;
+import larkspur.events.OrderEvent.OrderConfirmed;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
@@ -9,7 +11,7 @@ import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.rules.Answerer;
-import larkspur.rules.Notice;
+
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
@@ -22,7 +24,7 @@ public final class Loyalty implements Answerer<StringValue, UInt64Value> {
     private final Reactions reactions = new Reactions();
 
     public Loyalty() {
-        reactions.on(KindCase.ORDER_CONFIRMED, (work, _) -> reward(work));
+        reactions.on(OrderConfirmed.class, (work, _) -> reward(work));
     }
 
     /** Adding is safe: the inbox mark commits with this row, so no event counts twice. */
@@ -53,13 +55,13 @@ public final class Loyalty implements Answerer<StringValue, UInt64Value> {
     }
 
     @Override
-    public void onEvent(Transaction tx, Notice event) {
+    public void onEvent(Transaction tx, Message event) {
         reactions.handle(tx, event);
     }
 
     /** Operators replay only what the order's own steps park. Refusing to park has the event tried until a fix is out. */
     @Override
-    public void onParked(Transaction tx, Envelope event, String error) {
+    public void onParked(Transaction tx, Message event, String error) {
         throw new IllegalStateException(error);
     }
 

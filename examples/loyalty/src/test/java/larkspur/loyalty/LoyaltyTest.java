@@ -1,5 +1,7 @@
 package larkspur.loyalty;
 
+import larkspur.rules.Subject;
+import larkspur.saga.calls.LedgerSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
+import larkspur.rules.Call;
 import larkspur.intake.FeedMode;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.PlaceOrder;
@@ -26,14 +29,13 @@ import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
-import larkspur.rules.v1.Call;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Participant;
-import larkspur.saga.Placement;
-import larkspur.saga.Provider;
-import larkspur.saga.Requests;
+import larkspur.saga.routing.Placement;
+import larkspur.saga.calls.Provider;
+import larkspur.saga.routing.Requests;
 import larkspur.saga.Saga;
-import larkspur.saga.Surroundings;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
@@ -105,7 +107,7 @@ class LoyaltyTest {
         var intake = new Intake(1000, 1, Duration.ofDays(1), _ -> false, _ -> {}, FeedMode.AS_IT_IS);
         var loyalty = new Loyalty();
         List<Participant> participants = new ArrayList<>(List.of(Participant.of(intake)
-                .consulting(new Participant.LedgerSource(
+                .consulting(new LedgerSource(
                         new YesToAll(loop), new AdaptiveGate(loop::nanoTime, world.random(), () -> 3)))));
         for (var step : List.of(new Payment(), new Stock(), new Shipping())) {
             var gate = new AdaptiveGate(loop::nanoTime, world.random(), () -> 3);
@@ -183,23 +185,23 @@ class LoyaltyTest {
                 Map.of("authorize", "authorized", "capture", "captured", "reserve", "reserved", "book", "booked");
 
         @Override
-        public void send(Call call, Consumer<Answer> callback) {
-            var verdict = Verdict.newBuilder().setResult(RESULTS.get(call.getOperation()));
+        public void send(Subject subject, Call call, Consumer<Answer> callback) {
+            var verdict = Verdict.newBuilder().setResult(RESULTS.get(call.operation().word()));
             loop.execute(() -> callback.accept(new Decided(verdict.build())));
         }
 
         @Override
-        public void close(Call call, Consumer<Answer> callback) {
-            send(call, callback);
+        public void close(Subject subject, Call call, Consumer<Answer> callback) {
+            send(subject, call, callback);
         }
 
         @Override
-        public void lookUp(Call call, Consumer<Answer> callback) {
+        public void lookUp(Subject subject, Call call, Consumer<Answer> callback) {
             loop.execute(() -> callback.accept(new Listed(List.of())));
         }
 
         @Override
-        public void ping(String operation, Consumer<Boolean> callback) {
+        public void ping(Call.Operation operation, Consumer<Boolean> callback) {
             loop.execute(() -> callback.accept(true));
         }
     }

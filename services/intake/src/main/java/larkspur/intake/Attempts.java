@@ -1,20 +1,17 @@
 package larkspur.intake;
 
-import java.util.List;
-import java.util.stream.Stream;
-import larkspur.events.OrderRef;
-import larkspur.events.Steps;
-import larkspur.events.v1.OutageTicked;
-import larkspur.events.v1.Step;
-import larkspur.events.v1.StepDelayed;
-import larkspur.intake.v1.Order;
-import larkspur.intake.v1.OrderRow;
-import larkspur.intake.v1.OrderRowOrBuilder;
-import larkspur.intake.v1.Status;
 import larkspur.rules.Backoff;
+import com.google.protobuf.ByteString;
 import larkspur.rules.Cell;
-import larkspur.rules.Transaction;
+import java.util.List;
 import larkspur.rules.v1.OutageClock;
+import larkspur.events.v1.Reason;
+import larkspur.events.Steps;
+import java.util.stream.Stream;
+import larkspur.rules.Transaction;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.v1.Step;
 
 /**
  * Derives a waiting order's attempt, next attempt, reason and version. An order keeps the reading of its step's outage
@@ -23,17 +20,15 @@ import larkspur.rules.v1.OutageClock;
  */
 final class Attempts {
     /** By step. */
-    private static final List<Cell<OutageClock>> CLOCKS = Stream.of('p', 'q', 'r')
-            .map(name -> new Cell<>(name, OutageClock.getDefaultInstance()))
-            .toList();
+    private static final List<Cell<OutageClock>> CLOCKS = Stream.of('p', 'q', 'r').map(name -> new Cell<>(name, OutageClock.getDefaultInstance())).toList();
 
     private Attempts() {}
 
     static void tick(Transaction tx, OutageTicked tick) {
-        OutageClock now = tick.getClock();
-        OutageClock known = clock(tx, tick.getStep());
+        OutageClock now = tick.clock();
+        OutageClock known = clock(tx, tick.step());
         if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
-            clockOf(tick.getStep()).set(tx, now);
+            clockOf(tick.step()).set(tx, now);
         }
     }
 
@@ -41,105 +36,82 @@ final class Attempts {
         return clock(tx, step).getDown();
     }
 
-    /** The row as readers see it now. */
-    static OrderRowOrBuilder settled(Transaction tx, OrderRef ref, OrderRow row) {
-        if (!isBehind(tx, row)) {
-            return row;
+    /** The state as readers see it now. */
+    static OrderState settled(Transaction tx, ByteString key, OrderState order) {
+        if (!isBehind(tx, order)) {
+            return order;
         }
-        OrderRow.Builder settled = row.toBuilder();
-        settle(tx, ref, settled);
+        OrderState settled = order.clone();
+        settle(tx, key, settled);
         return settled;
     }
 
-    static void show(OrderRef ref, OrderRowOrBuilder now, Order.Builder view) {
-        OrderRow.Open open = now.getOpen();
-        view.setVersion(now.getVersion())
-                .setReason(now.getReason())
-                .setNextAttemptAt(open.getNextAttemptAt())
-                .setAttempt(
-                        open.getFailingMillis() == 0 ? 1 : Backoff.of(ref.key()).attemptAt(open.getFailingMillis()));
+    static int current(ByteString key, OrderState settled) {
+        return settled.failingMillis == 0 ? 1 : Backoff.of(key).attemptAt(settled.failingMillis);
     }
 
-    /** Writes into the row what readers may already have derived from it. */
-    static void settle(Transaction tx, OrderRef ref, OrderRow.Builder row) {
-        if (!isBehind(tx, row)) {
+    /** Writes into the state what readers may already have derived from it. */
+    static void settle(Transaction tx, ByteString key, OrderState order) {
+        if (!isBehind(tx, order)) {
             return;
         }
-        OutageClock clock = clock(tx, row.getStep());
-        OrderRow.Open open = row.getOpen();
-        Backoff backoff = Backoff.of(ref.key());
-        long failing = failingMillis(open, clock);
-        long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(open.getFailingMillis());
-        row.setVersion(row.getVersion() + rounds + clock.getChanges() - open.getOutageChanges())
-                .setReason(Steps.unavailable(row.getStep()))
-                .setOpen(countedNow(tx, open, clock)
-                        .setFailingMillis(failing)
-                        .setNextAttemptAt(
-                                clock.getDown()
-                                        ? clock.getOrigin()
-                                                + clock.getDownMillis()
-                                                + backoff.nextAttemptAt(failing)
-                                                - failing
-                                        : 0));
+        OutageClock clock = clock(tx, order.step);
+        Backoff backoff = Backoff.of(key);
+        long failing = failingMillis(order, clock);
+        long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.failingMillis);
+        order.version += rounds + clock.getChanges() - order.outageChanges;
+        order.reason = Steps.unavailable(order.step);
+        order.failingMillis = failing;
+        order.nextAttemptAt = clock.getDown() ? clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing : 0;
+        countNow(tx, order, clock);
     }
 
     /** The order has entered a step or a replay, and is at its first attempt. */
-    static void restart(Transaction tx, OrderRow.Builder row) {
-        OutageClock clock = clock(tx, row.getStep());
-        row.clearReason()
-                .setOpen(countedNow(tx, row.getOpen(), clock)
-                        .clearFailingMillis()
-                        .clearNextAttemptAt());
+    static void restart(Transaction tx, OrderState order) {
+        order.reason = Reason.NO_REASON;
+        order.failingMillis = 0;
+        order.nextAttemptAt = 0;
+        countNow(tx, order, clock(tx, order.step));
     }
 
     /** The order's own call has failed. */
-    static void delay(Transaction tx, OrderRow.Builder row, StepDelayed delay) {
-        row.setReason(Steps.unavailable(row.getStep()))
-                .setOpen(row.getOpen().toBuilder()
-                        .setCountedAt(tx.wallMillis())
-                        .setFailingMillis(Math.max(row.getOpen().getFailingMillis(), delay.getFailingMillis()))
-                        .setNextAttemptAt(delay.getNextAttemptAt()));
+    static void delay(Transaction tx, OrderState order, StepDelayed delay) {
+        order.reason = Steps.unavailable(order.step);
+        order.countedAt = tx.wallMillis();
+        order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
+        order.nextAttemptAt = delay.nextAttemptAt();
     }
 
     /** The clock ticks four times a second, but changes what a reader sees only when it starts, stops or ends a round. */
-    static void awaitChange(Transaction tx, OrderRef ref, OrderRow row) {
-        if (isMoving(row)) {
-            OutageClock clock = clock(tx, row.getStep());
+    static void awaitChange(Transaction tx, ByteString key, OrderState order) {
+        if (order.isMoving()) {
+            OutageClock clock = clock(tx, order.step);
             long changes = clock.getChanges();
-            long failing = failingMillis(row.getOpen(), clock);
-            long nextRound = clock.getDownMillis() + Backoff.of(ref.key()).nextAttemptAt(failing) - failing;
-            clockOf(row.getStep())
-                    .awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
+            long failing = failingMillis(order, clock);
+            long nextRound = clock.getDownMillis() + Backoff.of(key).nextAttemptAt(failing) - failing;
+            clockOf(order.step).awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
         }
     }
 
-    static boolean isMoving(OrderRowOrBuilder row) {
-        return row.getStatus() == Status.PENDING || row.getStatus() == Status.REPLAYING;
+    private static long failingMillis(OrderState order, OutageClock clock) {
+        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was here for.
+        long unnoticed = Math.min(clock.getUnnoticedMillis() - order.outageUnnoticedMillis, Math.max(0, clock.getNoticedAt() - order.countedAt));
+        return order.failingMillis + unnoticed + clock.getDownMillis() - order.outageMillis;
     }
 
-    private static long failingMillis(OrderRow.Open open, OutageClock clock) {
-        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
-        // here for.
-        long unnoticed = Math.min(
-                clock.getUnnoticedMillis() - open.getOutageUnnoticedMillis(),
-                Math.max(0, clock.getNoticedAt() - open.getCountedAt()));
-        return open.getFailingMillis() + unnoticed + clock.getDownMillis() - open.getOutageMillis();
+    private static void countNow(Transaction tx, OrderState order, OutageClock clock) {
+        order.outageMillis = clock.getDownMillis();
+        order.outageUnnoticedMillis = clock.getUnnoticedMillis();
+        order.outageChanges = clock.getChanges();
+        order.countedAt = tx.wallMillis();
     }
 
-    private static OrderRow.Open.Builder countedNow(Transaction tx, OrderRow.Open open, OutageClock clock) {
-        return open.toBuilder()
-                .setOutageMillis(clock.getDownMillis())
-                .setOutageUnnoticedMillis(clock.getUnnoticedMillis())
-                .setOutageChanges(clock.getChanges())
-                .setCountedAt(tx.wallMillis());
-    }
-
-    private static boolean isBehind(Transaction tx, OrderRowOrBuilder row) {
-        if (!isMoving(row)) {
+    private static boolean isBehind(Transaction tx, OrderState order) {
+        if (!order.isMoving()) {
             return false;
         }
-        OutageClock clock = clock(tx, row.getStep());
-        return clock.getDown() || clock.getChanges() != row.getOpen().getOutageChanges();
+        OutageClock clock = clock(tx, order.step);
+        return clock.getDown() || clock.getChanges() != order.outageChanges;
     }
 
     private static OutageClock clock(Transaction tx, Step step) {

@@ -6,7 +6,6 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
-import larkspur.intake.v1.OrderRowOrBuilder;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Cell;
@@ -22,7 +21,7 @@ final class Backlogs {
     /** One that has filled fast will go on so, and keeps this part of its backlog again for the orders that come between loans. */
     private static final int HEADROOM_PART = 32;
 
-    private enum Tally {
+    enum Tally {
         PENDING,
         REPLAYING,
         STUCK_AT_PAYMENT,
@@ -110,13 +109,11 @@ final class Backlogs {
     }
 
     /** It is final, nothing is owed on it, and no operator is needed. */
-    static boolean isFinished(OrderRowOrBuilder row) {
-        return tally(row) == Tally.FINISHED && row.getLettersCount() == 0 && row.getOwedHoldExpiresAt() == 0;
+    static boolean isFinished(OrderState order) {
+        return tally(order) == Tally.FINISHED && order.letters.isEmpty() && order.holdExpiresAt == 0;
     }
 
-    static void recount(Transaction tx, OrderRow before, OrderRow after) {
-        Tally from = tally(before);
-        Tally to = tally(after);
+    static void recount(Transaction tx, Tally from, Tally to) {
         if (from != to) {
             TOTALS.set(tx, add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
         }
@@ -131,24 +128,24 @@ final class Backlogs {
         return clusterLimit / shards + (tx.shard() < clusterLimit % shards ? 1 : 0);
     }
 
-    private static Tally tally(OrderRowOrBuilder row) {
-        return switch (row.getStatus()) {
+    static Tally tally(OrderState order) {
+        return switch (order.status) {
             case PENDING -> Tally.PENDING;
             case REPLAYING -> Tally.REPLAYING;
             case STUCK ->
-                switch (row.getStep()) {
+                switch (order.step) {
                     case PAYMENT -> Tally.STUCK_AT_PAYMENT;
                     case STOCK -> Tally.STUCK_AT_STOCK;
                     case SHIPPING, DONE, UNRECOGNIZED -> Tally.STUCK_AT_SHIPPING;
                 };
-            case CONFIRMED -> finishing(row, row.getCharge() == Charge.CHARGING);
-            case REJECTED, CANCELLED, UNRECOGNIZED -> finishing(row, row.getHold() != Hold.NONE);
+            case CONFIRMED -> finishing(order, order.charge == Charge.CHARGING);
+            case REJECTED, CANCELLED, UNRECOGNIZED -> finishing(order, order.hold != Hold.NONE);
         };
     }
 
     /** What waits for an operator, or was dismissed by one, is not on its way. */
-    private static Tally finishing(OrderRowOrBuilder row, boolean owed) {
-        return owed && row.getLettersCount() == 0 && !row.getDismissed() ? Tally.FINISHING : Tally.FINISHED;
+    private static Tally finishing(OrderState order, boolean owed) {
+        return owed && order.letters.isEmpty() && !order.dismissed ? Tally.FINISHING : Tally.FINISHED;
     }
 
     private static Totals.Builder add(Totals.Builder totals, Tally tally, int delta) {

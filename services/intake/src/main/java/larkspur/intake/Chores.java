@@ -1,5 +1,6 @@
 package larkspur.intake;
 
+import larkspur.rules.Subject;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
@@ -68,12 +69,12 @@ final class Chores {
             int rows;
             int bytes;
         };
-        tx.scan(StoredOrder.ORDERS, from, to, (key, row) -> {
+        tx.scan(OrderLayout.ROWS, from, to, (key, row) -> {
             if (++work.rows > MOST_ROWS || work.bytes > MOST_BYTES) {
                 gathered.setNext(key);
                 return false;
             }
-            if (Backlogs.isFinished(row) && StoredOrder.acceptedAt(new OrderRef(key), row) <= dueMillis) {
+            if (Backlogs.isFinished(OrderLayout.stateIn(row, new Subject(key))) && StoredOrder.acceptedAt(new OrderRef(key), row.getStampAheadMillis()) <= dueMillis) {
                 // The archive learns nothing of idempotency keys.
                 ByteString copy = row.toBuilder().clearKeyDigest().build().toByteString();
                 gathered.addCopies(Copy.newBuilder().setKey(key).setRow(copy).setVersion(row.getVersion()));
@@ -87,9 +88,10 @@ final class Chores {
     /** The only place where an order is deleted. One that has changed since it was copied stays, and hides its copy. */
     private static void release(Transaction tx, Copies shelved) {
         for (Copy copy : shelved.getCopiesList()) {
-            OrderRow row = StoredOrder.ORDERS.get(tx, copy.getKey());
-            if (row != null && row.getVersion() == copy.getVersion()) {
-                StoredOrder.ORDERS.delete(tx, copy.getKey());
+            OrderRow row = OrderLayout.ROWS.get(tx, copy.getKey());
+            boolean inSlot = tx.getIfInSlot(OrderLayout.ORDERS, tx.subject(copy.getKey())) != null;
+if (row != null && row.getVersion() == copy.getVersion() && !inSlot) {
+                OrderLayout.ROWS.delete(tx, copy.getKey());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
             }
         }

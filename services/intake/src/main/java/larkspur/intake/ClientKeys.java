@@ -56,17 +56,21 @@ final class ClientKeys {
                         .build());
     }
 
-    /** What a final order keeps of its key's name. The rest is the bucket, with which the order's own name begins. */
+    /** What an order keeps of its key's name. The rest is the bucket, with which the order's own name begins. */
     static ByteString digestOf(ByteString name) {
         return name.substring(Short.BYTES);
     }
 
-    /**
+    static ByteString nameOf(ByteString order, ByteString digest) {
+return order.substring(0, Short.BYTES).concat(digest);
+}
+
+/**
      * Starts the window of the key of an order that is leaving the nodes. An order that came back from the archive has no key here
      * any more, and the same key may belong to a newer order by now.
      */
     static void retire(Transaction tx, OrderRef order, ByteString digest) {
-        ByteString name = order.key().substring(0, Short.BYTES).concat(digest);
+        ByteString name = nameOf(order.key(), digest);
         KeyRow row = KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
             KEYS.delete(tx, name);
@@ -80,7 +84,7 @@ final class ClientKeys {
         if (row != null) {
             KEYS.put(tx, name, row.toBuilder().clearMayExpire().build());
             // The version stays, since neither a reader nor the archive sees the digest.
-            StoredOrder.ORDERS.put(
+            OrderLayout.ROWS.put(
                     tx,
                     order.key(),
                     stored.toBuilder().setKeyDigest(digestOf(name)).build());

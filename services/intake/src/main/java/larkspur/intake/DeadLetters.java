@@ -1,5 +1,7 @@
 package larkspur.intake;
 
+import java.util.stream.Stream;
+import larkspur.intake.v1.OrderRow.Letter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,20 +56,14 @@ final class DeadLetters {
     }
 
     /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
-    static void file(StoredOrder order, OrderRow.Builder row, Step step, Reason reason, String error, boolean forward) {
-        for (OrderRow.Letter.Builder letter : row.getLettersBuilderList()) {
-            if (letter.getStep() == step) {
-                letter.setForward(letter.getForward() || forward);
-                return;
-            }
-        }
-        Transaction tx = order.tx();
-        OrderRow.Letter letter = OrderRow.Letter.newBuilder()
-                .setStep(step)
-                .setReason(reason)
-                .setForward(forward)
-                .build();
-        row.addLetters(letter);
+    static void file(StoredOrder order, OrderState state, Step step, Reason reason, String error, boolean forward) {
+if (state.letters.stream().anyMatch(letter -> letter.getStep() == step)) {
+state.letters = state.letters.stream().map(letter -> letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter).toList();
+return;
+}
+Transaction tx = order.tx();
+Letter letter = letter(step, reason, forward);
+state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList();
         long number = lastNumber(tx) + 1;
         COUNTS.set(tx, COUNTS.get(tx).toBuilder().setLastNumber(number).build());
         LETTERS.insert(
@@ -81,13 +77,16 @@ final class DeadLetters {
         recount(tx, letter, 1);
     }
 
-    static void removeAll(StoredOrder order, OrderRow.Builder row) {
-        for (OrderRow.Letter letter : row.getLettersList()) {
+    static void removeAll(StoredOrder order, OrderState state) { for (Letter letter : state.letters) {
             LETTERS.delete(order.tx(), keyOf(order, letter));
             recount(order.tx(), letter, -1);
         }
-        row.clearLetters();
-    }
+        state.letters = List.of(); }
+
+/** @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving */
+static Letter letter(Step step, Reason reason, boolean forward) {
+return Letter.newBuilder().setStep(step).setReason(reason).setForward(forward).build();
+}
 
     /** Up to {@code limit} matching letters whose keys are not below {@code from}. */
     static List<Filed> find(Transaction tx, DeadLetterFilter filter, ByteString from, int limit) {
@@ -123,7 +122,7 @@ final class DeadLetters {
     }
 
     static List<Filed> of(StoredOrder order, DeadLetterFilter filter) {
-        return order.row().getLettersList().stream()
+        return order.state().letters.stream()
                 .filter(letter -> matches(filter, causeOf(letter)))
                 .map(letter -> keyOf(order, letter))
                 .map(key -> new Filed(key, LETTERS.getOrEmpty(order.tx(), key)))
@@ -160,7 +159,7 @@ final class DeadLetters {
                 && (filter.getReason() == Reason.NO_REASON || filter.getReasonValue() == (cause & 0xFF));
     }
 
-    private static void recount(Transaction tx, OrderRow.Letter letter, int delta) {
+    private static void recount(Transaction tx, Letter letter, int delta) {
         LetterCounts counts = COUNTS.get(tx);
         int cause = causeOf(letter);
         COUNTS.set(
@@ -174,7 +173,7 @@ final class DeadLetters {
         return Steps.service(Step.forNumber(step));
     }
 
-    private static int causeOf(OrderRow.Letter letter) {
+    private static int causeOf(Letter letter) {
         return letter.getStepValue() << Byte.SIZE | letter.getReasonValue();
     }
 
@@ -182,7 +181,7 @@ final class DeadLetters {
         return Bytes.of(cause).substring(Long.BYTES - CAUSE_BYTES);
     }
 
-    private static ByteString keyOf(StoredOrder order, OrderRow.Letter letter) {
+    private static ByteString keyOf(StoredOrder order, Letter letter) {
         return prefixOf(causeOf(letter)).concat(order.ref().key());
     }
 }

@@ -61,7 +61,7 @@ final class EpochCheck {
         int endBucket = new OrderRef(epoch.getNextOrder()).bucket() + BUCKETS_A_STEP;
         List<Map.Entry<OrderRef, OrderRow>> orders = new ArrayList<>();
         tx.scan(
-                StoredOrder.ORDERS,
+                OrderLayout.ROWS,
                 epoch.getNextOrder(),
                 Chores.startOf(endBucket),
                 (key, row) -> orders.add(Map.entry(new OrderRef(key), row)) && orders.size() < ROWS_A_STEP);

@@ -1,5 +1,6 @@
 package larkspur.intake;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -10,8 +11,14 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
 
-/** Keeps an order's history short and in the order in which things happened. */
+/**
+ * Keeps an order's history short and in the order in which things happened. An entry is the milliseconds since the order's
+ * acceptance, then 3 bits of step and 4 of outcome.
+ */
 final class History {
+static final long[] EMPTY = {};
+
+
     /** What each round of getting stuck and being replayed adds. */
     private static final Set<Outcome> REPEATING =
             EnumSet.of(Outcome.STUCK, Outcome.REPLAYED, Outcome.HOLD_RELEASED, Outcome.CAPTURE_FAILED);
@@ -24,40 +31,28 @@ final class History {
     private History() {}
 
     /** A later step's news may have come first. This outcome goes before it, and no later than its time. */
-    static void stepEnded(OrderRow.Builder row, Step step, Outcome outcome, long at) {
-        int index = 0;
-        while (index < row.getHistoryCount() && stepOf(row.getHistory(index)) <= step.getNumber()) {
-            index++;
-        }
-        long entry = entry(
-                step, outcome, index < row.getHistoryCount() ? timeOf(row.getHistory(index)) : notBeforeLast(row, at));
-        for (; index < row.getHistoryCount(); index++) {
-            long later = row.getHistory(index);
-            row.setHistory(index, entry);
-            entry = later;
-        }
-        row.addHistory(entry);
-    }
+    static void stepEnded(OrderState order, Step step, Outcome outcome, long at) {
+long[] history = order.history;
+int index = 0;
+while (index < history.length && stepOf(history[index]) <= step.getNumber()) { index++; }
+order.history = with(history, index, entry(step, outcome, index < history.length ? timeOf(history[index]) : notBeforeLast(history, at)));
+}
 
-    static void add(OrderRow.Builder row, Step step, Outcome outcome, long at) {
-        row.addHistory(entry(step, outcome, notBeforeLast(row, at)));
-        int repeating = 0;
-        int oldestSpare = 0;
-        for (int index = 0; index < row.getHistoryCount(); index++) {
-            if (REPEATING.contains(outcomeOf(row.getHistory(index))) && ++repeating == FIRST_KEPT + 1) {
-                oldestSpare = index;
-            }
-        }
-        if (repeating > FIRST_KEPT + LATEST_KEPT) {
-            List<Long> kept = new ArrayList<>(row.getHistoryList());
-            kept.remove(oldestSpare);
-            row.clearHistory().addAllHistory(kept);
-        }
-    }
+    static void add(OrderState order, Step step, Outcome outcome, long at) {
+long[] history = with(order.history, order.history.length, entry(step, outcome, notBeforeLast(order.history, at)));
+order.history = history;
+int repeating = 0;
+int oldestSpare = 0;
+for (int index = 0; index < history.length; index++) {
+if (REPEATING.contains(outcomeOf(history[index])) && ++repeating == FIRST_KEPT + 1) { oldestSpare = index; }
+}
+if (repeating > FIRST_KEPT + LATEST_KEPT) {
+System.arraycopy(history, oldestSpare + 1, history, oldestSpare, history.length - oldestSpare - 1);
+order.history = Arrays.copyOf(history, history.length - 1);
+}
+}
 
-    static void show(OrderRow row, long acceptedAt, Order.Builder view) {
-        for (int index = 0; index < row.getHistoryCount(); index++) {
-            long entry = row.getHistory(index);
+    static void show(OrderState order, long acceptedAt, Order.Builder view) { for (long entry : order.history) {
             view.addHistory(HistoryEntry.newBuilder()
                     .setStepValue(stepOf(entry))
                     .setOutcome(outcomeOf(entry))
@@ -65,9 +60,16 @@ final class History {
         }
     }
 
-    private static long notBeforeLast(OrderRow.Builder row, long at) {
-        return row.getHistoryCount() == 0 ? at : Math.max(at, timeOf(row.getHistory(row.getHistoryCount() - 1)));
-    }
+    private static long[] with(long[] history, int index, long entry) {
+long[] longer = Arrays.copyOf(history, history.length + 1);
+System.arraycopy(history, index, longer, index + 1, history.length - index);
+longer[index] = entry;
+return longer;
+}
+
+private static long notBeforeLast(long[] history, long at) {
+return history.length == 0 ? at : Math.max(at, timeOf(history[history.length - 1]));
+}
 
     private static long entry(Step step, Outcome outcome, long at) {
         return (at << STEP_BITS | step.getNumber()) << OUTCOME_BITS | outcome.getNumber();

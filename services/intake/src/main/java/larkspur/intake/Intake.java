@@ -1,5 +1,10 @@
 package larkspur.intake;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.stream.Stream;
+import larkspur.rules.Subject;
+import larkspur.rules.Layout;
 import com.google.protobuf.Parser;
 import java.time.Duration;
 import java.util.List;
@@ -17,10 +22,10 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Answerer;
-import larkspur.rules.Notice;
+import larkspur.rules.Message;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
-import larkspur.rules.v1.Call;
+
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
 
@@ -77,13 +82,13 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public Set<Integer> publishes() {
-        return Events.types(List.of(
+        return Stream.of(
                 KindCase.ORDER_PLACED,
                 KindCase.ORDER_CONFIRMED,
                 KindCase.ORDER_CANCELLED,
                 KindCase.PAYMENT_REPLAYED,
                 KindCase.STOCK_REPLAYED,
-                KindCase.SHIPPING_REPLAYED));
+                KindCase.SHIPPING_REPLAYED).map(KindCase::getNumber).collect(Collectors.toUnmodifiableSet());
     }
 
     @Override
@@ -92,7 +97,12 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
-    public void onEvent(Transaction tx, Notice event) {
+public Optional<Layout<?>> layout() {
+return Optional.of(OrderLayout.ORDERS);
+}
+
+@Override
+public void onEvent(Transaction tx, Message event) {
         try {
             progress.reactions().handle(tx, event);
         } catch (RuntimeException e) {
@@ -104,14 +114,14 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
-    public void onParked(Transaction tx, Envelope event, String error) {
+    public void onParked(Transaction tx, Message event, String error) {
         Progress.parkedHere(tx, event, error);
     }
 
     @Override
-    public void onLookedUp(Transaction tx, Call call, List<Verdict> verdicts) {
-        StoredOrder.find(tx, new OrderRef(call.getSubject()))
-                .ifPresent(order -> Reconciler.lookedUp(order, call, new Ledger(verdicts)));
+    public void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {
+        StoredOrder.find(tx, subject)
+                .ifPresent(order -> Reconciler.lookedUp(order, token, new Ledger(verdicts)));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package larkspur.intake;
 
+import java.util.OptionalLong;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.Replayed;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -8,7 +11,7 @@ import larkspur.events.OrderWork;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Reason;
-import larkspur.events.v1.Replayed;
+
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -27,7 +30,7 @@ final class Interventions {
 
     /** Returns why not, or nothing if it is done. */
     static Optional<Refusal> apply(Verb verb, StoredOrder order) {
-        if (order.row().getLettersCount() > 0 && Reconciler.check(order)) {
+        if (!order.state().letters.isEmpty() && Reconciler.check(order)) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
         return switch (verb) {
@@ -56,32 +59,31 @@ final class Interventions {
 
     /** Not a refused unbooking, since the release of the goods and the hold waits for that. */
     private static Optional<Refusal> dismissRefused(StoredOrder order) {
-        List<OrderRow.Letter> letters = order.row().getLettersList();
-        if (!order.isFinal()
+        List<OrderRow.Letter> letters = order.state().letters;
+        if (!order.state().isFinal()
                 || letters.isEmpty()
                 || letters.stream()
                         .anyMatch(letter ->
                                 letter.getReason() != Reason.PROVIDER_REFUSED || letter.getStep() == Step.SHIPPING)) {
             return Optional.of(Refusal.NOT_DISMISSIBLE);
         }
-        order.change(row -> {
-            DeadLetters.removeAll(order, row);
-            row.setDismissed(true);
-            if (row.getHold() == Hold.HELD && letters.stream().anyMatch(letter -> letter.getStep() == Step.PAYMENT)) {
-                row.setHold(Hold.UNKNOWN);
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
+            state.dismissed = true;
+            if (state.hold == Hold.HELD && letters.stream().anyMatch(letter -> letter.getStep() == Step.PAYMENT)) {
+                state.hold = Hold.UNKNOWN;
             }
         });
-        letters.forEach(letter -> order.publish(Steps.replayed(
-                letter.getStep(), Replayed.newBuilder().setDismiss(true).build())));
+        letters.forEach(letter -> order.publish(new Replayed(letter.getStep(), Replayed.Scope.DISMISS, OptionalLong.empty())));
         return Optional.empty();
     }
 
     private static Optional<Refusal> cancelStuck(StoredOrder order) {
-        if (order.row().getStatus() != Status.STUCK) {
+        if (order.state().status != Status.STUCK) {
             return Optional.of(Refusal.NOT_STUCK);
         }
         // Its card has been charged, so only a replay can bring the order up to date.
-        if (order.row().getUnverified()) {
+        if (order.state().unverified) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
         cancel(order);
@@ -90,20 +92,21 @@ final class Interventions {
 
     /** No step may be making a forward call for the order. */
     static void cancel(StoredOrder order) {
-        callOff(order, row -> {
-            History.add(row, row.getStep(), Outcome.CANCELLED, order.age());
-            row.setStatus(Status.CANCELLED).clearReason();
+        callOff(order, state -> {
+            History.add(state, state.step, Outcome.CANCELLED, order.age());
+            state.status = Status.CANCELLED;
+state.reason = Reason.NO_REASON;
         });
     }
 
     /** Ends the order in the given way, and has every step undo its work. */
-    static void callOff(StoredOrder order, Consumer<OrderRow.Builder> ending) {
+    static void callOff(StoredOrder order, Consumer<OrderState> ending) {
         OrderWork work = order.work();
         order.tx().takeParked(order.ref().key());
-        order.change(row -> {
-            DeadLetters.removeAll(order, row);
-            ending.accept(row);
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
+            ending.accept(state);
         });
-        work.publish(Event.newBuilder().setOrderCancelled(Events.NOTHING));
+        work.publish(new OrderCancelled());
     }
 }

@@ -29,7 +29,7 @@ final class LateNews {
         ByteString key = event.getSubject();
         if (key.size() <= Long.BYTES
                 || !Shelves.reach(tx, new OrderRef(key).stamp())
-                || StoredOrder.ORDERS.get(tx, key) != null) {
+                || OrderLayout.ROWS.get(tx, key) != null) {
             return false;
         }
         WAITING.put(
@@ -55,7 +55,7 @@ final class LateNews {
             return false;
         }
         WAITING.delete(tx, copy.getKey());
-        StoredOrder.ORDERS.put(tx, copy.getKey(), Bytes.decode(OrderRow.parser(), copy.getRow()));
+        OrderLayout.ROWS.put(tx, copy.getKey(), Bytes.decode(OrderRow.parser(), copy.getRow()));
         late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
         return true;
     }

@@ -9,7 +9,6 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRowOrBuilder;
 
 /**
  * What the feed tells of a change to an order. It goes by the row and not by the news that changed it, because one service's
@@ -25,9 +24,9 @@ final class Milestones {
                 .setTotal(total);
     }
 
-    static List<FeedEvent.Builder> between(OrderRowOrBuilder before, OrderRowOrBuilder after) {
+    static List<FeedEvent.Builder> between(OrderState before, OrderState after) {
         List<FeedEvent.Builder> events = new ArrayList<>(2);
-        if (!StoredOrder.isFinal(before.getStatus())) {
+        if (!before.isFinal()) {
             Step reached = reached(before, after);
             if (passes(before, reached, Step.PAYMENT)) {
                 events.add(event(Kind.PAYMENT_AUTHORIZED));
@@ -35,14 +34,14 @@ final class Milestones {
             if (passes(before, reached, Step.STOCK)) {
                 events.add(event(Kind.STOCK_RESERVED));
             }
-            if (after.getStatus() != before.getStatus()) {
+            if (after.status != before.status) {
                 events.add(newStatus(after, reached));
             }
         }
-        if (after.getCharge() != before.getCharge() && after.getCharge() == Charge.CHARGED) {
+        if (after.charge != before.charge && after.charge == Charge.CHARGED) {
             events.add(event(Kind.PAYMENT_CAPTURED));
         }
-        if (after.getCharge() != before.getCharge() && after.getCharge() == Charge.FAILED) {
+        if (after.charge != before.charge && after.charge == Charge.FAILED) {
             events.add(event(Kind.PAYMENT_CAPTURE_FAILED));
         }
         if (isReleased(after) && !isReleased(before)) {
@@ -52,39 +51,39 @@ final class Milestones {
     }
 
     /** A final row no longer says at which step its order ended. */
-    private static Step reached(OrderRowOrBuilder before, OrderRowOrBuilder after) {
-        return switch (after.getStatus()) {
-            case CANCELLED -> before.getStep();
+    private static Step reached(OrderState before, OrderState after) {
+        return switch (after.status) {
+            case CANCELLED -> before.step;
             case REJECTED ->
-                switch (after.getReason()) {
+                switch (after.reason) {
                     case UNDELIVERABLE -> Step.SHIPPING;
                     case OUT_OF_STOCK -> Step.STOCK;
                     default -> Step.PAYMENT;
                 };
-            case PENDING, STUCK, REPLAYING, CONFIRMED, UNRECOGNIZED -> after.getStep();
+            case PENDING, STUCK, REPLAYING, CONFIRMED, UNRECOGNIZED -> after.step;
         };
     }
 
-    private static boolean passes(OrderRowOrBuilder before, Step reached, Step step) {
-        return before.getStepValue() <= step.getNumber() && step.getNumber() < reached.getNumber();
+    private static boolean passes(OrderState before, Step reached, Step step) {
+        return before.step.getNumber() <= step.getNumber() && step.getNumber() < reached.getNumber();
     }
 
-    private static FeedEvent.Builder newStatus(OrderRowOrBuilder row, Step step) {
-        return switch (row.getStatus()) {
-            case CONFIRMED -> event(Kind.ORDER_CONFIRMED).setTrackingNumber(row.getTrackingNumber());
-            case REJECTED -> event(Kind.ORDER_REJECTED).setStep(step).setReason(row.getReason());
-            case STUCK -> event(Kind.ORDER_STUCK).setStep(step).setReason(row.getReason());
+    private static FeedEvent.Builder newStatus(OrderState order, Step step) {
+        return switch (order.status) {
+            case CONFIRMED -> event(Kind.ORDER_CONFIRMED).setTrackingNumber(order.trackingNumber);
+            case REJECTED -> event(Kind.ORDER_REJECTED).setStep(step).setReason(order.reason);
+            case STUCK -> event(Kind.ORDER_STUCK).setStep(step).setReason(order.reason);
             case REPLAYING -> event(Kind.ORDER_REPLAYED).setStep(step);
             case CANCELLED -> event(Kind.ORDER_CANCELLED).setStep(step);
-            case PENDING, UNRECOGNIZED -> throw new IllegalStateException("no order becomes " + row.getStatus());
+            case PENDING, UNRECOGNIZED -> throw new IllegalStateException("no order becomes " + order.status);
         };
     }
 
     /** A declined order never had a hold. */
-    private static boolean isReleased(OrderRowOrBuilder row) {
-        return StoredOrder.isFinal(row.getStatus())
-                && row.getHold() == Hold.NONE
-                && row.getReason() != Reason.PAYMENT_DECLINED;
+    private static boolean isReleased(OrderState order) {
+        return order.isFinal()
+                && order.hold == Hold.NONE
+                && order.reason != Reason.PAYMENT_DECLINED;
     }
 
     private static FeedEvent.Builder event(Kind kind) {

@@ -1,12 +1,9 @@
 package larkspur.intake;
 
-import java.time.Duration;
+import larkspur.intake.v1.Hold;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
-import larkspur.intake.v1.Charge;
-import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRow;
-import larkspur.intake.v1.OrderRowOrBuilder;
+import larkspur.rules.Transaction;
 
 /**
  * What an order must say because time has passed and no news has come. It is written when somebody first looks, so it costs
@@ -14,33 +11,20 @@ import larkspur.intake.v1.OrderRowOrBuilder;
  */
 final class Overdue {
     /** A step that is this quiet may have no majority, and then can't report why it is held up. So no provider is blamed. */
-    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+    private static final long LONGEST_SILENCE_MILLIS = 10_000;
 
     private Overdue() {}
 
     static void note(StoredOrder order) {
-        OrderRow row = order.row();
-        long now = order.tx().wallMillis();
+        OrderState state = order.state();
+        Transaction tx = order.tx();
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
-        long expiresAt = holdExpiresAt(row);
-        if (mayLapse(row) && Holds.hasExpired(expiresAt, now)) {
-            order.change(next -> next.setHold(Hold.UNKNOWN));
+        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, tx.wallMillis())) {
+            order.change(next -> next.hold = Hold.UNKNOWN);
         }
         // After the clock has been set back, the wait is of unknown length.
-        if (Attempts.isMoving(row)
-                && Math.abs(now - row.getOpen().getCountedAt()) >= LONGEST_SILENCE.toMillis()
-                && Attempts.settled(order.tx(), order.ref(), row).getReason() == Reason.NO_REASON) {
-            order.change(next -> next.setReason(Reason.DELAYED));
+        if (state.isMoving() && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS && Attempts.settled(tx, order.subject().key(), order.state()).reason == Reason.NO_REASON) {
+            order.change(next -> next.reason = Reason.DELAYED);
         }
-    }
-
-    /** 0 if it has no hold, or the provider named no time. */
-    static long holdExpiresAt(OrderRowOrBuilder row) {
-        return row.hasOpen() ? row.getOpen().getHoldExpiresAt() : row.getOwedHoldExpiresAt();
-    }
-
-    /** Whether it shows a hold that no capture has taken. */
-    static boolean mayLapse(OrderRowOrBuilder row) {
-        return row.getHold() == Hold.HELD && row.getCharge() != Charge.CHARGED;
     }
 }

@@ -16,10 +16,10 @@ import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
 import larkspur.rules.Transaction;
-import larkspur.rules.v1.Call;
+
 
 /**
- * Keeps an order from claiming more than intake knows after a cold start, when its row may be an old copy. Such an order reads
+ * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
  * as unknown, and takes no operator's command, until the providers have been asked about it.
  *
  * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
@@ -38,27 +38,23 @@ final class Reconciler {
         if (!isBehind(order)) {
             return false;
         }
-        if (!order.row().getUnverified()) {
-            order.change(row -> row.setUnverified(true));
+        if (!order.state().unverified) {
+            order.change(state -> state.unverified = true);
         }
         // A final order that needs no operator waits only for its capture or void, whose answer settles all.
-        if (!order.isFinal() || order.row().getLettersCount() > 0) {
-            order.tx()
-                    .lookUp(order.work()
-                            .newCall()
-                            .setRequest(Bytes.of(order.row().getVersion()))
-                            .build());
+        if (!order.state().isFinal() || !order.state().letters.isEmpty()) {
+            order.tx().lookUp(order.subject(), order.state().version);
         }
         return true;
     }
 
-    static void show(OrderRow row, Order.Builder view) {
-        if (row.getUnverified()) {
-            boolean ended = StoredOrder.isFinal(row.getStatus());
-            view.setHold(ended && row.getHold() == Hold.NONE ? Hold.NONE : Hold.UNKNOWN);
-            view.setCharge(!ended || row.getCharge() == Charge.FAILED ? Charge.CHARGE_UNKNOWN : row.getCharge());
-        }
-    }
+    static Hold shownHold(OrderState state) {
+return state.unverified && !(state.isFinal() && state.hold == Hold.NONE) ? Hold.UNKNOWN : state.hold;
+}
+
+static Charge shownCharge(OrderState state) {
+return state.unverified && (!state.isFinal() || state.charge == Charge.FAILED) ? Charge.CHARGE_UNKNOWN : state.charge;
+}
 
     /** Takes the look-ups of orders with dead letters a little further. */
     static void sweep(Transaction tx) {
@@ -86,34 +82,31 @@ final class Reconciler {
         }
     }
 
-    static void lookedUp(StoredOrder order, Call call, Ledger ledger) {
-        // If the order has changed meanwhile, the verdicts may be older than its row.
-        if (!isBehind(order) || order.row().getVersion() != Bytes.longAt(call.getRequest(), 0)) {
+    /** @param version the order's when the look-up was asked for */
+static void lookedUp(StoredOrder order, long version, Ledger ledger) {
+        // If the order has changed meanwhile, the verdicts may be older than its state.
+        if (!isBehind(order) || order.state().version != version) {
             check(order);
             return;
         }
-        boolean stuck = order.row().getStatus() == Status.STUCK;
-        boolean voidIsNews = order.row().getStep() != Step.PAYMENT
-                && !Replays.isRenewing(order.row())
-                && Overdue.holdExpiresAt(order.row()) != Holds.GONE
+        boolean stuck = order.state().status == Status.STUCK;
+        boolean voidIsNews = order.state().step != Step.PAYMENT
+                && !order.state().isRenewing()
+                && order.state().holdExpiresAt != Holds.GONE
                 && ledger.undone(Effect.HOLD).isPresent();
-        boolean replayed = order.isFinal()
-                ? order.row().getCharge() != Charge.CHARGED && ledger.capture().isPresent()
+        boolean replayed = order.state().isFinal()
+                ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
                 : stuck && hasMovedOn(order, ledger);
-        order.change(row -> {
+        order.change(state -> {
             // Only a confirmed order may say that it is charged, and this one is not confirmed here yet.
-            row.setIncarnation(order.tx().incarnation())
-                    .setUnverified(row.hasOpen() && ledger.capture().isPresent());
-            if (row.hasOpen()) {
-                row.getOpenBuilder()
-                        .setReconciled(row.getOpen().getReconciled()
-                                || !ledger.verdicts().isEmpty());
-            }
-            if (row.hasOpen() && row.getStep() != Step.PAYMENT) {
-                row.getOpenBuilder().setHoldExpiresAt(ledger.holdExpiresAt());
-            } else if (!row.hasOpen() && ledger.undone(Effect.HOLD).isPresent()) {
-                row.setOwedHoldExpiresAt(Holds.GONE);
-            }
+            state.unverified = !state.isFinal() && ledger.capture().isPresent();
+state.incarnation = order.tx().incarnation();
+state.reconciled |= !ledger.verdicts().isEmpty();
+if (!state.isFinal() && state.step != Step.PAYMENT) {
+state.holdExpiresAt = ledger.holdExpiresAt();
+} else if (state.isFinal() && ledger.undone(Effect.HOLD).isPresent()) {
+state.holdExpiresAt = Holds.GONE;
+}
         });
         if (stuck && ledger.isCalledOff()) {
             Progress.calledOff(order, ledger.isRenewalDeclined());
@@ -125,7 +118,7 @@ final class Reconciler {
     }
 
     private static boolean isBehind(StoredOrder order) {
-        return order.row().getIncarnation() != order.tx().incarnation() && !Backlogs.isFinished(order.row());
+        return order.state().incarnation != order.tx().incarnation() && !Backlogs.isFinished(order.state());
     }
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
@@ -134,10 +127,10 @@ final class Reconciler {
             return true;
         }
 
-        return switch (order.row().getStep()) {
+        return switch (order.state().step) {
             case PAYMENT ->
                 ledger.outcome(Effect.RESERVATION).isPresent()
-                        || (order.row().getHold() == Hold.NONE
+                        || (order.state().hold == Hold.NONE
                                 && !Holds.hasExpired(
                                         ledger.holdExpiresAt(), order.tx().wallMillis()));
             case STOCK ->
@@ -147,19 +140,19 @@ final class Reconciler {
     }
 
     private static boolean wasCalledSince(StoredOrder order, Ledger ledger, Effect effect) {
-        return order.row().getOpen().getParkedClean()
+        return order.state().parkedClean
                 ? ledger.outcome(effect).isPresent()
                 : ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect);
     }
 
     /** Its dead letter must not go on blaming an outage, which would have it replayed with all the others. */
     private static void warnOfVoid(StoredOrder order) {
-        List<OrderRow.Letter> letters = order.row().getLettersList();
-        order.change(row -> {
-            DeadLetters.removeAll(order, row);
+        List<OrderRow.Letter> letters = order.state().letters;
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
             letters.forEach(letter -> DeadLetters.file(
-                    order, row, letter.getStep(), Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED, letter.getForward()));
-            row.setReason(Reason.PROCESSING_ERROR);
+                    order, state, letter.getStep(), Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED, letter.getForward()));
+            state.reason = Reason.PROCESSING_ERROR;
         });
     }
 }

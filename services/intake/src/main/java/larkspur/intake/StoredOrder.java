@@ -1,76 +1,64 @@
 package larkspur.intake;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
+import com.google.protobuf.ByteString;
+import larkspur.rules.Bytes;
 import java.util.function.Consumer;
-import larkspur.events.OrderRef;
-import larkspur.events.OrderWork;
-import larkspur.events.PackedBasket;
-import larkspur.events.v1.Basket;
-import larkspur.events.v1.Event;
-import larkspur.events.v1.Step;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.FeedEvent;
-import larkspur.intake.v1.Order;
+import java.util.List;
+import java.util.Optional;
+import larkspur.events.OrderEvent;
 import larkspur.intake.v1.OrderName;
+import larkspur.events.OrderRef;
 import larkspur.intake.v1.OrderRow;
-import larkspur.intake.v1.OrderRowOrBuilder;
-import larkspur.intake.v1.Status;
-import larkspur.rules.Bytes;
-import larkspur.rules.Table;
+import larkspur.events.OrderWork;
+import larkspur.events.PackedBasket;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
+import larkspur.intake.v1.Order;
 
-/** An order in a transaction. Every change goes through {@link #change}, which keeps its version, key and counts in step. */
+/** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
 final class StoredOrder {
-    static final Table<OrderRow> ORDERS = new Table<>('o', OrderRow.getDefaultInstance());
-
     private final Transaction tx;
-    private final OrderRef ref;
-    /** The row drops it on becoming final, but the event that says so still carries it, and so does later news. */
-    private String traceparent;
+    private final Subject subject;
+    private OrderState state;
 
-    private OrderRow row;
+    /** Whether the state has been given to the transaction, and so must be copied before another change. */
+    private boolean written;
 
-    private StoredOrder(Transaction tx, OrderRef ref, OrderRow row) {
+    private StoredOrder(Transaction tx, Subject subject, OrderState state) {
         this.tx = tx;
-        this.ref = ref;
-        this.traceparent = row.getOpen().getTraceparent();
-        this.row = row;
+        this.subject = subject;
+        this.state = state;
     }
 
-    static StoredOrder create(
-            Transaction tx, OrderRef ref, Basket basket, ByteString keyRow, String traceparent, boolean fed) {
-        OrderRow.Builder row = OrderRow.newBuilder()
-                .setBasket(basket.toByteString())
-                .setVersion(1)
-                .setIncarnation(tx.incarnation())
-                .setFeedEvents(fed ? 1 : 0)
-                .setStampAheadMillis(Stamps.millis(ref.stamp()) - tx.wallMillis())
-                .setOpen(OrderRow.Open.newBuilder().setKey(keyRow).setTraceparent(traceparent));
-        Attempts.restart(tx, row);
-        StoredOrder order = new StoredOrder(tx, ref, row.build());
-        ORDERS.insert(tx, ref.key(), order.row);
+    static StoredOrder create(Transaction tx, OrderRef ref, PlaceOrder request, ByteString keyDigest, boolean fed) {
+        Subject subject = tx.newSubject(ref.key());
+        subject.learn(request.getBasket().toByteString(), request.getTraceparent());
+        OrderState state = new OrderState();
+        state.version = 1;
+        state.total = PackedBasket.total(subject.body());
+        state.keyDigest = keyDigest;
+        state.incarnation = tx.incarnation();
+        state.stampAheadMillis = Stamps.millis(ref.stamp()) - tx.wallMillis();
+        Attempts.restart(tx, state);
+        StoredOrder order = new StoredOrder(tx, subject, state);
         if (fed) {
-            order.announce(
-                    row,
-                    Milestones.placed(basket, PackedBasket.total(order.row().getBasket())));
+            order.announce(Milestones.placed(request.getBasket(), state.total));
         }
+        OrderLayout.ROWS.insert(tx, ref.key(), OrderRow.getDefaultInstance());
+        order.write();
         return order;
+    }
+
+    static StoredOrder get(Transaction tx, Subject subject) {
+        return find(tx, subject).orElseThrow(() -> new IllegalStateException("no order " + new OrderRef(subject.key()).id()));
     }
 
     static StoredOrder get(Transaction tx, OrderRef ref) {
-        return find(tx, ref).orElseThrow(() -> new IllegalStateException("no order " + ref.id()));
-    }
-
-    /** The order that a step's news is about. */
-    static StoredOrder get(OrderWork work) {
-        StoredOrder order = get(work.tx(), work.order());
-        if (order.isFinal()) {
-            order.traceparent = work.traceparent();
-        }
-        return order;
+        return get(tx, tx.subject(ref.key()));
     }
 
     static Optional<StoredOrder> find(Transaction tx, OrderName name) {
@@ -78,137 +66,126 @@ final class StoredOrder {
     }
 
     static Optional<StoredOrder> find(Transaction tx, OrderRef ref) {
-        return Optional.ofNullable(ORDERS.get(tx, ref.key())).map(row -> new StoredOrder(tx, ref, row));
+        return find(tx, tx.subject(ref.key()));
+    }
+
+    static Optional<StoredOrder> find(Transaction tx, Subject subject) {
+        OrderState state = tx.get(OrderLayout.ORDERS, subject);
+        return state == null ? Optional.empty() : Optional.of(new StoredOrder(tx, subject, state));
     }
 
     /** Those that the page takes, and the one beyond it. */
     static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
         List<StoredOrder> orders = new ArrayList<>();
-        ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
-            orders.add(new StoredOrder(tx, new OrderRef(key), row));
-            return room.takes(row.getBasket());
+        OrderLayout.ROWS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
+            Subject subject = tx.subject(key);
+            OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
+            orders.add(new StoredOrder(tx, subject, inSlot != null ? inSlot : OrderLayout.stateIn(row, subject)));
+            return room.takes(subject.body());
         });
         return orders;
     }
 
-    static boolean isFinal(Status status) {
-        return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
-    }
+    Transaction tx() { return tx; }
 
-    Transaction tx() {
-        return tx;
-    }
+    Subject subject() { return subject; }
 
-    OrderRef ref() {
-        return ref;
-    }
+    OrderRef ref() { return new OrderRef(subject.key()); }
 
-    OrderRow row() {
-        return row;
-    }
-
-    boolean isFinal() {
-        return isFinal(row.getStatus());
-    }
+    /** Only to be read. */
+    OrderState state() { return state; }
 
     /** The time of day as the history counts it. */
     long age() {
-        return Math.max(0, tx.wallMillis() - acceptedAt());
+        return Math.max(0, tx.wallMillis() - acceptedAt(ref(), state.stampAheadMillis));
     }
 
-    void change(Consumer<OrderRow.Builder> change) {
-        OrderRow.Builder next = row.toBuilder();
-        Attempts.settle(tx, ref, next);
-        change.accept(next);
-        if (isFinal(next.getStatus()) && next.hasOpen()) {
-            next.setKeyDigest(ClientKeys.digestOf(next.getOpen().getKey()));
-            next.setOwedHoldExpiresAt(next.getOpen().getHoldExpiresAt())
-                    .clearOpen()
-                    .setStep(Step.DONE);
+    void change(Consumer<OrderState> change) {
+        Backlogs.Tally tally = Backlogs.tally(state);
+        boolean wasFinished = Backlogs.isFinished(state);
+        OrderState before = state;
+        // The feed compares the two states. Otherwise the transaction's own copy will do.
+        if (written || before.feedEvents > 0) {
+            state = before.clone();
         }
-        if (!Overdue.mayLapse(next)) {
-            next.clearOwedHoldExpiresAt();
+        Attempts.settle(tx, subject.key(), state);
+        change.accept(state);
+        state.version++;
+        if (state.isFinal()) {
+            state.close();
         }
-        OrderRow before = row;
-        if (Backlogs.isFinished(next)) {
-            next.clearIncarnation().clearUnverified();
-        } else if (Backlogs.isFinished(before)) {
-            next.setIncarnation(tx.incarnation());
+        if (Backlogs.isFinished(state)) {
+            state.incarnation = 0;
+            state.unverified = false;
+        } else if (wasFinished) {
+            state.incarnation = tx.incarnation();
         }
-        next.setVersion(next.getVersion() + 1);
-        if (before.getFeedEvents() > 0) {
-            for (FeedEvent.Builder event : Milestones.between(before, next)) {
-                announce(next.setFeedEvents(next.getFeedEvents() + 1), event);
-            }
+        if (state.feedEvents > 0) {
+            Milestones.between(before, state).forEach(this::announce);
         }
-        row = next.build();
-        Backlogs.recount(tx, before, row);
-        ORDERS.put(tx, ref.key(), row);
+        Backlogs.recount(tx, tally, Backlogs.tally(state));
+        write();
     }
 
-    private void announce(OrderRowOrBuilder counted, FeedEvent.Builder event) {
-        FeedOutbox.add(
-                tx,
-                event.setOrder(ref.key())
-                        .setSequence(counted.getFeedEvents())
-                        .setVersion(counted.getVersion())
-                        .setAt(tx.wallMillis())
-                        .setTraceparent(traceparent)
-                        .build());
+    private void write() {
+        written = true;
+        tx.set(OrderLayout.ORDERS, subject, state);
     }
 
-    void publish(Event.Builder event) {
+    private void announce(FeedEvent.Builder event) {
+        FeedOutbox.add(tx, event.setOrder(subject.key()).setSequence(++state.feedEvents).setVersion(state.version).setAt(tx.wallMillis()).setTraceparent(subject.traceparent()).build());
+    }
+
+    void publish(OrderEvent event) {
         work().publish(event);
     }
 
     OrderWork work() {
-        boolean reconcile =
-                row.getIncarnation() != tx.incarnation() || row.getOpen().getReconciled();
-        return new OrderWork(tx, ref, row.getReplays(), traceparent, reconcile && !isFinal());
+        boolean reconcile = state.incarnation != tx.incarnation() || state.reconciled;
+        return new OrderWork(tx, subject, state.replays, reconcile && !state.isFinal());
     }
 
     void awaitChange() {
-        tx.awaitChange(ORDERS, ref.key());
-        Attempts.awaitChange(tx, ref, row);
+        tx.awaitChange(subject);
+        Attempts.awaitChange(tx, subject.key(), state);
     }
 
     /** The order as it must be shown now, which may first change it. */
     Order show() {
         Reconciler.check(this);
         Overdue.note(this);
-        return view(ref, row, Attempts.settled(tx, ref, row));
+        return view(subject, Attempts.settled(tx, subject.key(), state));
     }
 
     static Order view(Copy archived) {
-        OrderRow row = Bytes.decode(OrderRow.parser(), archived.getRow());
-        return view(new OrderRef(archived.getKey()), row, row);
+        Subject subject = new Subject(archived.getKey());
+        return view(subject, OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject));
     }
 
-    private static Order view(OrderRef ref, OrderRow row, OrderRowOrBuilder settled) {
-        long acceptedAt = acceptedAt(ref, row);
+    private static Order view(Subject subject, OrderState state) {
+        OrderRef ref = new OrderRef(subject.key());
+        long acceptedAt = acceptedAt(ref, state.stampAheadMillis);
         Order.Builder view = Order.newBuilder()
                 .setId(ref.id())
                 .setCustomer(ref.customer())
-                .setBasket(row.getBasket())
-                .setTotal(PackedBasket.total(row.getBasket()))
+                .setBasket(subject.body())
+                .setTotal(state.total)
                 .setAcceptedAt(acceptedAt)
-                .setStatus(row.getStatus())
-                .setStep(row.getStep())
-                .setReplays(row.getReplays())
-                .setHold(row.getHold())
-                .setCharge(row.getCharge())
-                .setTrackingNumber(row.getTrackingNumber());
-        History.show(row, acceptedAt, view);
-        Attempts.show(ref, settled, view);
-        Reconciler.show(row, view);
+                .setVersion(state.version)
+                .setStatus(state.status)
+                .setStep(state.step)
+                .setReplays(state.replays)
+                .setAttempt(Attempts.current(subject.key(), state))
+                .setNextAttemptAt(state.nextAttemptAt)
+                .setReason(state.reason)
+                .setHold(Reconciler.shownHold(state))
+                .setCharge(Reconciler.shownCharge(state))
+                .setTrackingNumber(state.trackingNumber);
+        History.show(state, acceptedAt, view);
         return view.build();
     }
 
-    long acceptedAt() {
-        return acceptedAt(ref, row);
-    }
-
-    static long acceptedAt(OrderRef ref, OrderRow row) {
-        return Stamps.millis(ref.stamp()) - row.getStampAheadMillis();
+    static long acceptedAt(OrderRef ref, long stampAheadMillis) {
+        return Stamps.millis(ref.stamp()) - stampAheadMillis;
     }
 }

@@ -7,7 +7,7 @@ import java.util.function.IntPredicate;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Event;
-import larkspur.events.v1.OrderPlaced;
+import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Lookup;
@@ -56,14 +56,9 @@ final class Storefront {
         OrderRef ref = OrderRef.of(request.getCustomer(), Backlogs.countAccepted(tx));
         ClientKeys.open(tx, key, ref.stamp());
         StoredOrder order = StoredOrder.create(
-                tx, ref, request.getBasket(), key.row(), request.getTraceparent(), FeedOutbox.turn(tx, feed));
+                tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed));
         Order view = order.show();
-        order.publish(Event.newBuilder()
-                .setOrderPlaced(OrderPlaced.newBuilder()
-                        .setBasket(order.row().getBasket())
-                        .setCurrency(request.getBasket().getCurrency())
-                        .setTotal(view.getTotal())
-                        .setPaymentToken(request.getPaymentToken())));
+        order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
         return Reply.newBuilder().setOrder(view);
     }
 

@@ -1,13 +1,17 @@
 package larkspur.step;
 
+import larkspur.rules.CallKey;
+import larkspur.events.CallRequest;
+import java.util.Objects;
+import larkspur.rules.Transaction;
 import java.util.Optional;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
-import larkspur.events.v1.ProviderRequest;
+
 import larkspur.rules.Bytes;
-import larkspur.rules.CallKeys;
-import larkspur.rules.v1.Call;
+
+import larkspur.rules.Call;
 import larkspur.rules.v1.Verdict;
 
 /** Decides what becomes of a call when the providers may be ahead of the step that makes it. */
@@ -15,10 +19,10 @@ final class Reconciliation {
     sealed interface Finding {}
 
     /** The call, or one that stands for it, has been made under the verdict's key. */
-    record Made(ProviderRequest request, Verdict verdict) implements Finding {}
+    record Made(CallRequest request, Verdict verdict) implements Finding {}
 
     /** It has not been made. */
-    record Due(ProviderRequest request) implements Finding {}
+    record Due(CallRequest request) implements Finding {}
 
     /** The order has ended, and no forward call may be made for it. */
     record Ended(boolean declined) implements Finding {}
@@ -27,29 +31,29 @@ final class Reconciliation {
     record Overtaken() implements Finding {}
 
     private final Effect effect;
+private final String orderId;
     private final Ledger ledger;
     private final long now;
     private final int incarnation;
 
-    Reconciliation(Effect effect, Ledger ledger, long now, int incarnation) {
-        this.incarnation = incarnation;
-        this.effect = effect;
-        this.ledger = ledger;
-        this.now = now;
-    }
+    Reconciliation(Effect effect, String orderId, Ledger ledger, Transaction tx) {
+this.effect = effect;
+this.orderId = orderId;
+this.ledger = ledger;
+this.now = tx.wallMillis();
+this.incarnation = tx.incarnation();
+}
 
     /** @param ended whether the step has heard that the order has ended */
     Finding of(Call call, boolean ended) {
-        ProviderRequest request = Bytes.decode(ProviderRequest.parser(), call.getRequest());
-        if (call.getOperation().equals(effect.operation)) {
+        CallRequest request = CallRequest.in(call);
+        if (call.operation() == effect.operation) {
             return effect == Effect.HOLD ? authorization(call, request) : warehouseCall(request);
         }
         // The effect may have been made again under another key.
-        Optional<Verdict> made = ledger.made(effect);
-        ProviderRequest latest = request.toBuilder()
-                .setOf(made.map(Verdict::getKey).orElse(request.getOf()))
-                .build();
-        if (!call.getOperation().equals(effect.undo)) {
+        String aim = Objects.requireNonNull(request.of()).text(orderId, effect.operation);
+CallRequest latest = ledger.made(effect).map(Verdict::getKey).filter(key -> !key.equals(aim)).map(key -> request.aimedAt(new CallKey(0, key))).orElse(request);
+        if (call.operation() != effect.undo) {
             return madeOrDue(ledger.capture(), latest);
         }
         if (ended) {
@@ -64,15 +68,14 @@ final class Reconciliation {
     }
 
     /** An authorization from before this call's key is one that the step knows, and has had voided. */
-    private Finding authorization(Call call, ProviderRequest request) {
-        if (!isHoldLive() && request.getRenewedIn() == incarnation && !ledger.isRenewalDeclined()) {
+    private Finding authorization(Call call, CallRequest request) {
+        if (!isHoldLive() && request.renewedIn() == incarnation && !ledger.isRenewalDeclined()) {
             // The operator has asked since the restore, and so not for any hold that the ledger has.
             return new Due(request);
         }
         Ledger unknown = isHoldLive()
                 ? ledger
-                : ledger.only(verdict -> verdict.getKey().equals(call.getKey())
-                        || CallKeys.triesIn(verdict.getKey(), call) >= call.getTries());
+                : ledger.only(verdict -> verdict.getKey().equals(call.key().text(orderId, effect.operation)) || CallKey.parse(verdict.getKey(), orderId, effect.operation).tries() >= call.key().tries());
         return madeOrDue(
                 unknown.outcome(effect)
                         .map(verdict -> verdict.toBuilder()
@@ -81,21 +84,19 @@ final class Reconciliation {
                 request);
     }
 
-    private Finding warehouseCall(ProviderRequest request) {
+    private Finding warehouseCall(CallRequest request) {
         return ledger.isCalledOff()
                 ? new Ended(ledger.isRenewalDeclined())
                 : madeOrDue(
                         ledger.outcome(effect),
-                        request.toBuilder()
-                                .setHoldExpiresAt(ledger.holdExpiresAt())
-                                .build());
+                        request.withHoldUntil(ledger.holdExpiresAt()));
     }
 
     private boolean isHoldLive() {
         return !Holds.hasExpired(ledger.holdExpiresAt(), now);
     }
 
-    private static Finding madeOrDue(Optional<Verdict> verdict, ProviderRequest request) {
+    private static Finding madeOrDue(Optional<Verdict> verdict, CallRequest request) {
         return verdict.<Finding>map(found -> new Made(request, found)).orElseGet(() -> new Due(request));
     }
 }

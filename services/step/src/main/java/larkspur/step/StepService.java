@@ -1,204 +1,180 @@
 package larkspur.step;
 
-import static larkspur.events.v1.Event.KindCase.FOLLOW_UP_PARKED;
-import static larkspur.events.v1.Event.KindCase.FOUND_CALLED_OFF;
-import static larkspur.events.v1.Event.KindCase.OUTAGE_TICKED;
-import static larkspur.events.v1.Event.KindCase.STEP_DELAYED;
-import static larkspur.events.v1.Event.KindCase.STEP_PARKED;
-
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
+import larkspur.events.CallFormat;
+import larkspur.events.CallRequest;
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 import larkspur.events.Events;
+import java.util.function.Function;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
-import larkspur.events.OrderRef;
+import java.util.List;
+import larkspur.rules.Message;
+import larkspur.events.Operation;
+import java.util.Optional;
+import java.util.OptionalLong;
+import larkspur.events.OrderEvent;
 import larkspur.events.OrderWork;
+import larkspur.rules.v1.OutageClock;
 import larkspur.events.Reactions;
-import larkspur.events.Steps;
-import larkspur.events.v1.Event;
-import larkspur.events.v1.Event.KindCase;
-import larkspur.events.v1.OutageTicked;
 import larkspur.events.v1.Reason;
-import larkspur.events.v1.Replayed;
-import larkspur.events.v1.StepDelayed;
-import larkspur.rules.Caller;
-import larkspur.rules.Notice;
+import java.util.Set;
+import larkspur.events.Steps;
+import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Call;
-import larkspur.rules.v1.Envelope;
-import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
+import larkspur.rules.Call;
+import larkspur.rules.Caller;
+import larkspur.rules.Layout;
+import larkspur.rules.v1.Envelope;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.FoundCalledOff;
+import larkspur.events.OrderEvent.OutageTicked;
 
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {
     private final StepRules rules;
-    private final KindCase replayed;
+    private final StepLayout layout;
     private final Reactions reactions = new Reactions();
+    private final int replayType;
+    private int startType;
 
     public StepService(StepRules rules) {
         this.rules = rules;
-        this.replayed = Steps.replayedKind(rules.step());
-        reactions.on(rules.startsOn(), (work, event) -> errand(work).start(rules.request(event)));
-        reactions.on(replayed, (work, event) -> replay(work, Steps.replayedIn(rules.step(), event)));
-        rules.followUps()
-                .forEach((kind, handler) -> reactions.on(kind, (work, event) -> handler.accept(errand(work), event)));
+        this.layout = new StepLayout(rules.effect().operation);
+        this.replayType = Steps.replayedKind(rules.step()).getNumber();
+        reactions.onReplayOf(rules.step(), this::replay);
+        rules.subscribe(new StepRules.Subscriptions() {
+            @Override
+            public <E extends OrderEvent> void startOn(Class<E> event, Function<E, CallRequest> request) {
+                startType = Events.typeOf(event);
+                reactions.on(event, (work, start) -> stepOf(work).start(request.apply(start)));
+            }
+
+            @Override
+            public <E extends OrderEvent> void on(Class<E> event, BiConsumer<StepWork, E> handler) {
+                reactions.on(event, (work, ending) -> handler.accept(stepOf(work), ending));
+            }
+        });
     }
 
     @Override
-    public String name() {
-        return Steps.service(rules.step());
-    }
+    public String name() { return Steps.service(rules.step()); }
 
     @Override
-    public int number() {
-        return rules.step().getNumber();
-    }
+    public int number() { return rules.step().getNumber(); }
 
     @Override
     public Set<Integer> publishes() {
-        Set<KindCase> kinds = EnumSet.of(STEP_DELAYED, STEP_PARKED, FOLLOW_UP_PARKED, FOUND_CALLED_OFF, OUTAGE_TICKED);
-        kinds.addAll(rules.publishes());
-        return Events.types(kinds);
+        List<Class<? extends OrderEvent>> events = new ArrayList<>(rules.publishes());
+        events.addAll(List.of(StepDelayed.class, StepParked.class, FollowUpParked.class, FoundCalledOff.class, OutageTicked.class));
+        return Events.typesOf(events);
     }
 
     @Override
-    public Set<Integer> reactsTo() {
-        return reactions.types();
-    }
+    public Set<Integer> reactsTo() { return reactions.types(); }
 
     @Override
-    public String forwardOperation() {
-        return rules.operations().forward();
-    }
+    public Optional<Layout<?>> layout() { return Optional.of(layout); }
 
     @Override
-    public List<String> followUpOperations() {
-        return rules.operations().followUps();
-    }
+    public Operation forwardOperation() { return rules.effect().operation; }
 
     @Override
-    public void onEvent(Transaction tx, Notice event) {
-        reactions.handle(tx, event);
-    }
+    public List<Operation> followUpOperations() { return rules.followUps(); }
 
     @Override
-    public void onParked(Transaction tx, Envelope event, String error) {
-        Errand errand = errand(OrderWork.on(tx, new Notice(event)));
-        boolean holdsOrderUp = Events.is(event, rules.startsOn())
-                ? errand.isNew()
-                : replayIn(event)
-                        .filter(replay -> errand.isToRenew(replay)
-                                || (replay.getResume() && (errand.isParked() || hasParkedStart(tx, event))))
-                        .isPresent();
+    public Call.Format callFormat() { return CallFormat.ORDERS; }
+
+    @Override
+    public void onEvent(Transaction tx, Message event) { reactions.handle(tx, event); }
+
+    @Override
+    public void onParked(Transaction tx, Message event, String error) {
+        StepWork step = stepOf(OrderWork.on(tx, event));
+        boolean holdsOrderUp = event.type() == startType
+                ? step.isNew()
+                : replayIn(event).filter(replay -> step.isToRenew(replay) || (replay.resumes() && (step.isParked() || hasParkedStart(tx, event)))).isPresent();
         if (holdsOrderUp) {
-            errand.announceParked(Reason.PROCESSING_ERROR, error);
+            step.announceParked(Reason.PROCESSING_ERROR, error);
         } else {
-            errand.announceFollowUpParked(Reason.PROCESSING_ERROR, error);
+            step.announceFollowUpParked(Reason.PROCESSING_ERROR, error);
         }
     }
 
     @Override
-    public void onVerdict(Transaction tx, Call call, Verdict verdict) {
-        errand(tx, call).decide(call, verdict);
+    public void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict) { stepOf(tx, subject, call).decide(call, verdict); }
+
+    @Override
+    public void onInvalid(Transaction tx, Subject subject, Call call, String error) {
+        // A follow-up that is invalid will never execute, whatever became of an earlier request under its key.
+        parkForOperator(tx, subject, call.operation() == forwardOperation() ? call : call.withDoubt(false), error);
     }
 
     @Override
-    public void onInvalid(Transaction tx, Call call, String error) {
-        parkForOperator(tx, call, error, false);
-    }
+    public void onUnusable(Transaction tx, Subject subject, Call call, String error) { parkForOperator(tx, subject, call.withDoubt(true), error); }
 
     @Override
-    public void onUnusable(Transaction tx, Call call, String error) {
-        parkForOperator(tx, call, error, true);
-    }
+    public void onExpired(Transaction tx, Subject subject, Call call) { stepOf(tx, subject, call).expire(call); }
 
     @Override
-    public void onExpired(Transaction tx, Call call) {
-        errand(tx, call).expire(call);
-    }
+    public Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts) { return stepOf(tx, subject, call).reconcile(call, new Ledger(verdicts)); }
 
     @Override
-    public Optional<Call> reconcile(Transaction tx, Call call, List<Verdict> verdicts) {
-        return errand(tx, call).reconcile(call, new Ledger(verdicts));
-    }
+    public void onAbandoned(Transaction tx, Subject subject, Call call, String error) { stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error); }
 
     @Override
-    public void onAbandoned(Transaction tx, Call call, String error) {
-        errand(tx, call).park(call, Steps.unavailable(rules.step()), error);
-    }
-
-    @Override
-    public void onDelayed(Transaction tx, Call call, Duration failingFor, Duration nextAttemptIn) {
-        work(tx, call)
-                .publish(Event.newBuilder()
-                        .setStepDelayed(StepDelayed.newBuilder()
-                                .setStep(rules.step())
-                                .setFailingMillis(failingFor.toMillis())
-                                .setNextAttemptAt(tx.wallMillis() + nextAttemptIn.toMillis())));
+    public void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
+        StepDelayed delay = new StepDelayed(rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis());
+        tx.publish(new Message(subject, call.replay(), false, delay));
     }
 
     @Override
     public void onOutage(Transaction tx, OutageClock clock) {
-        OutageTicked.Builder tick =
-                OutageTicked.newBuilder().setStep(rules.step()).setClock(clock);
-        tx.publish(Events.notice(Event.newBuilder().setOutageTicked(tick), ByteString.EMPTY, 0, "", false));
+        tx.publish(new Message(tx.subject(ByteString.EMPTY), 0, false, new OutageTicked(rules.step(), clock)));
     }
 
-    private void parkForOperator(Transaction tx, Call call, String error, boolean inDoubt) {
-        if (call.getOperation().equals(forwardOperation())) {
-            errand(tx, call).park(call, Reason.PROCESSING_ERROR, error);
+    private void parkForOperator(Transaction tx, Subject subject, Call call, String error) {
+        if (call.operation() == forwardOperation()) {
+            stepOf(tx, subject, call).park(call, Reason.PROCESSING_ERROR, error);
         } else {
-            errand(tx, call).refuse(call, error, inDoubt);
+            stepOf(tx, subject, call).refuse(call, error);
         }
     }
 
     private void replay(OrderWork work, Replayed replay) {
-        for (Envelope parked : work.tx().takeParked(work.order().key())) {
+        for (Envelope parked : work.tx().takeParked(work.subject().key())) {
             // This replay stands in for earlier ones, and an order that is not resuming has ended and must not start.
-            boolean stale = Events.is(parked, replayed) || (Events.is(parked, rules.startsOn()) && !replay.getResume());
+            boolean stale = parked.getType() == replayType || (parked.getType() == startType && !replay.resumes());
             if (!stale) {
-                Envelope again =
-                        replay.hasHoldExpiresAt() ? Holds.withExpiry(parked, replay.getHoldExpiresAt()) : parked;
+                OptionalLong expiry = replay.holdExpiresAt();
+                Envelope again = expiry.isPresent() ? Holds.withExpiry(parked, expiry.getAsLong()) : parked;
                 work.tx().redeliver(again.toBuilder().setReplay(work.replay()).build());
             }
         }
-        if (replay.getDismiss()) {
-            errand(work).dismiss();
-        } else {
-            errand(work).replay(replay);
-        }
+        stepOf(work).replay(replay);
     }
 
     /** One that can't be read is taken to ask for everything. A replay of follow-ups alone holds nothing up. */
-    private Optional<Replayed> replayIn(Envelope event) {
+    private Optional<Replayed> replayIn(Message event) {
         try {
-            return Events.is(event, replayed)
-                    ? Optional.of(Steps.replayedIn(rules.step(), Events.open(new Notice(event))))
-                    : Optional.empty();
+            return event.type() == replayType ? Optional.of((Replayed) Events.open(event)) : Optional.empty();
         } catch (UnreadableException _) {
-            return Optional.of(
-                    Replayed.newBuilder().setResume(true).setRenewHold(true).build());
+            return Optional.of(new Replayed(rules.step(), Replayed.Scope.RENEW_HOLD, OptionalLong.empty()));
         }
     }
 
-    private boolean hasParkedStart(Transaction tx, Envelope event) {
-        return tx.parked(event.getSubject()).stream().anyMatch(parked -> Events.is(parked, rules.startsOn()));
+    private boolean hasParkedStart(Transaction tx, Message event) {
+        return tx.parked(event.subject().key()).stream().anyMatch(parked -> parked.getType() == startType);
     }
 
-    private Errand errand(OrderWork work) {
-        return new Errand(rules, work);
-    }
+    private StepWork stepOf(OrderWork work) { return new StepWork(rules, layout, work); }
 
-    private Errand errand(Transaction tx, Call call) {
-        return errand(work(tx, call));
-    }
-
-    private static OrderWork work(Transaction tx, Call call) {
-        return new OrderWork(tx, new OrderRef(call.getSubject()), call.getReplay(), call.getTraceparent(), false);
-    }
+    private StepWork stepOf(Transaction tx, Subject subject, Call call) { return stepOf(new OrderWork(tx, subject, call.replay(), false)); }
 }

@@ -1,78 +1,48 @@
 package larkspur.stock;
 
-import static larkspur.events.Events.NOTHING;
-import static larkspur.events.v1.Event.KindCase.ORDER_CONFIRMED;
-import static larkspur.events.v1.Event.KindCase.OUT_OF_STOCK;
-import static larkspur.events.v1.Event.KindCase.PAYMENT_AUTHORIZED;
-import static larkspur.events.v1.Event.KindCase.SHIPMENT_CANCELLED;
-import static larkspur.events.v1.Event.KindCase.STOCK_RESERVED;
-import static larkspur.events.v1.Event.KindCase.UNDELIVERABLE;
-
+import larkspur.events.CallRequest;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BiConsumer;
-import larkspur.events.Ledger.Effect;
-import larkspur.events.v1.Event;
-import larkspur.events.v1.Event.KindCase;
-import larkspur.events.v1.ProviderRequest;
-import larkspur.events.v1.Step;
-import larkspur.events.v1.StockReserved;
-import larkspur.rules.v1.Verdict;
-import larkspur.step.Errand;
+import larkspur.events.OrderEvent;
 import larkspur.step.StepRules;
+import larkspur.events.Ledger.Effect;
+import larkspur.events.Operation.Result;
+import larkspur.rules.v1.Verdict;
+import larkspur.events.Operation;
+import larkspur.events.v1.Step;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.OutOfStock;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.OrderEvent.ShipmentCancelled;
 
 /** Reserves an authorized order's goods, and gives them back if it won't be shipped. The warehouse owns the counts. */
 public final class Stock implements StepRules {
-    private static final Operations OPERATIONS = new Operations(Effect.RESERVATION, List.of("release"));
+@Override
+public Step step() { return Step.STOCK; }
 
-    @Override
-    public Step step() {
-        return Step.STOCK;
-    }
+@Override
+public Effect effect() { return Effect.RESERVATION; }
 
-    @Override
-    public Operations operations() {
-        return OPERATIONS;
-    }
+@Override
+public void subscribe(Subscriptions events) {
+events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
+events.on(OrderConfirmed.class, (step, _) -> step.forget());
+events.on(Undeliverable.class, (step, _) -> step.undo());
+events.on(ShipmentCancelled.class, (step, _) -> step.undo());
+}
 
-    @Override
-    public KindCase startsOn() {
-        return PAYMENT_AUTHORIZED;
-    }
+@Override
+public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+return switch (result) {
+case RESERVED -> new Succeeded(new StockReserved(request.holdExpiresAt()));
+case OUT_OF_STOCK -> new Rejected(new OutOfStock());
+case RELEASED, NOTHING -> new Undone();
+default -> throw StepRules.foreign(result);
+};
+}
 
-    @Override
-    public ProviderRequest request(Event start) {
-        return ProviderRequest.newBuilder()
-                .setBasket(start.getPaymentAuthorized().getBasket())
-                .setHoldExpiresAt(start.getPaymentAuthorized().getHoldExpiresAt())
-                .build();
-    }
+@Override
+public List<Class<? extends OrderEvent>> publishes() { return List.of(StockReserved.class, OutOfStock.class); }
 
-    @Override
-    public Map<KindCase, BiConsumer<Errand, Event>> followUps() {
-        return Map.of(
-                ORDER_CONFIRMED, (errand, _) -> errand.forget(),
-                UNDELIVERABLE, (errand, _) -> errand.undo(),
-                SHIPMENT_CANCELLED, (errand, _) -> errand.undo());
-    }
-
-    @Override
-    public Outcome outcome(String operation, ProviderRequest request, Verdict verdict, long now) {
-        return switch (operation + ": " + verdict.getResult()) {
-            case "reserve: reserved" ->
-                new Succeeded(Event.newBuilder()
-                        .setStockReserved(StockReserved.newBuilder()
-                                .setBasket(request.getBasket())
-                                .setHoldExpiresAt(request.getHoldExpiresAt())));
-            case "reserve: out_of_stock" -> new Rejected(Event.newBuilder().setOutOfStock(NOTHING));
-            case "release: released", "release: nothing" -> new Undone();
-            default -> throw StepRules.unknown(operation);
-        };
-    }
-
-    @Override
-    public Set<KindCase> publishes() {
-        return Set.of(STOCK_RESERVED, OUT_OF_STOCK);
-    }
 }

@@ -1,0 +1,87 @@
+package larkspur.events;
+
+import com.google.protobuf.ByteString;
+import larkspur.rules.Bytes;
+import larkspur.rules.CallKey;
+import java.util.List;
+import java.util.Locale;
+import larkspur.events.v1.ProviderRequest;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
+import larkspur.rules.v1.StoredCall;
+import larkspur.rules.Subject;
+import larkspur.rules.Call;
+
+/** How an order's calls are kept. A stored forward call holds the basket, so that it needs no other row when its turn comes. */
+public enum CallFormat implements Call.Format {
+    ORDERS;
+
+    private static final List<Operation> OPERATIONS = List.of(Operation.values());
+
+    @Override
+    @SuppressWarnings("EnumOrdinal")
+    public void write(Call call, RecordWriter record) {
+        record.number(Operation.of(call).ordinal());
+        CallRequest.in(call).write(record);
+        call.key().write(record);
+        record.number(call.replay()).flag(call.inDoubt()).number(call.incarnation()).number(call.deadline());
+    }
+
+    @Override
+    public Call read(RecordReader record) {
+        return new Call(OPERATIONS.get(record.count()), CallRequest.read(record), CallKey.read(record), record.count(), record.flag(), record.count(), record.number());
+    }
+
+    @Override
+    public StoredCall store(Subject subject, Call call) {
+        String id = new OrderRef(subject.key()).id();
+        return StoredCall.newBuilder()
+                .setOperation(call.operation().word())
+                .setSubject(subject.key())
+                .setReplay(call.replay())
+                .setReference(id)
+                .setRequest(storeRequest(subject, Operation.of(call), CallRequest.in(call)))
+                .setKey(call.key().text(id, call.operation()))
+                .setTries(call.key().tries())
+                .setInDoubt(call.inDoubt())
+                .setTraceparent(subject.traceparent())
+                .setIncarnation(call.incarnation())
+                .setDeadline(call.deadline())
+                .build();
+    }
+
+    @Override
+    public Call load(Subject subject, StoredCall stored) {
+        subject.learn(ByteString.EMPTY, stored.getTraceparent());
+        return new Call(
+                Operation.valueOf(stored.getOperation().toUpperCase(Locale.ROOT)),
+                loadRequest(subject, stored.getRequest()),
+                stored.getKey().isEmpty() ? CallKey.after(stored.getTries()) : new CallKey(stored.getTries(), stored.getKey()),
+                stored.getReplay(),
+                stored.getInDoubt(),
+                stored.getIncarnation(),
+                stored.getDeadline());
+    }
+
+    public static ByteString storeRequest(Subject subject, Operation operation, CallRequest request) {
+        ProviderRequest.Builder stored = ProviderRequest.newBuilder()
+                .setAmount(request.amount())
+                .setCurrency(request.currency())
+                .setPaymentToken(request.paymentToken())
+                .setHoldExpiresAt(request.holdExpiresAt())
+                .setRenewedIn(request.renewedIn());
+        CallKey of = request.of();
+        if (of == null) {
+            stored.setBasket(subject.body());
+        } else {
+            stored.setOf(of.text(new OrderRef(subject.key()).id(), operation.forward()));
+        }
+        return stored.build().toByteString();
+    }
+
+    public static CallRequest loadRequest(Subject subject, ByteString bytes) {
+        ProviderRequest stored = Bytes.decode(ProviderRequest.parser(), bytes);
+        subject.learn(stored.getBasket(), "");
+        return new CallRequest(stored.getAmount(), stored.getCurrency(), stored.getPaymentToken(), stored.hasBasket() ? null : new CallKey(0, stored.getOf()), stored.getHoldExpiresAt(), stored.getRenewedIn());
+    }
+}

@@ -1,0 +1,69 @@
+package larkspur.events;
+
+import java.util.List;
+import java.util.Locale;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Verdict;
+import larkspur.rules.Call;
+
+/** What the providers do for an order. Stored by position: add new ones last. */
+public enum Operation implements Call.Operation {
+    AUTHORIZE(Result.AUTHORIZED, Result.DECLINED),
+    CAPTURE(Result.CAPTURED, Result.NO_HOLD),
+    VOID(Result.VOIDED, Result.NOTHING, Result.ALREADY_CAPTURED),
+    RESERVE(Result.RESERVED, Result.OUT_OF_STOCK),
+    RELEASE(Result.RELEASED, Result.NOTHING),
+    BOOK(Result.BOOKED, Result.UNDELIVERABLE),
+    UNBOOK(Result.UNBOOKED, Result.NOTHING);
+
+    /** A provider's yes or no. */
+    public enum Result {
+        AUTHORIZED, DECLINED, CAPTURED, NO_HOLD, VOIDED, ALREADY_CAPTURED, RESERVED, OUT_OF_STOCK, RELEASED, BOOKED, UNDELIVERABLE, UNBOOKED,
+        /** An undo found nothing to undo. */
+        NOTHING;
+
+        private final String word = name().toLowerCase(Locale.ROOT);
+
+        public boolean isIn(Verdict verdict) {
+            return word.equals(verdict.getResult());
+        }
+    }
+
+    private final String word = name().toLowerCase(Locale.ROOT);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<Result> results;
+
+    Operation(Result... results) {
+        this.results = List.of(results);
+    }
+
+    public static Operation of(Call call) {
+        return (Operation) call.operation();
+    }
+
+    @Override
+    public String word() {
+        return word;
+    }
+
+    /** The operation that made what this one captures or undoes, or itself. */
+    public Operation forward() {
+        return switch (this) {
+            case AUTHORIZE, CAPTURE, VOID -> AUTHORIZE;
+            case RESERVE, RELEASE -> RESERVE;
+            case BOOK, UNBOOK -> BOOK;
+        };
+    }
+
+    /** Throws {@link UnreadableException} if this operation has no such result. */
+    public Result resultIn(Verdict verdict) {
+        for (Result result : results) {
+            if (result.isIn(verdict)) {
+                return result;
+            }
+        }
+        // The message reaches logs and dead letters, and a provider may quote the payment token.
+        throw new UnreadableException(word + " was answered with a result that it doesn't have");
+    }
+}

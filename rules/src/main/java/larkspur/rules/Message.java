@@ -1,0 +1,89 @@
+package larkspur.rules;
+
+import com.google.protobuf.ByteString;
+import larkspur.rules.v1.Envelope;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+/**
+ * An event on its way to a service. Most go straight to services that share their sender's log, so one is put into an {@link
+ * Envelope} only if it is stored or sent.
+ */
+public final class Message {
+    /** What an event says. */
+    public interface Payload {
+        int type();
+
+        /** With the subject's body, if a subscriber in another group needs that. */
+        ByteString encode(Subject subject);
+    }
+
+    private final int type;
+    private final Subject subject;
+    private final int replay;
+    private final boolean reconcile;
+    private final @Nullable Payload payload;
+    private @Nullable Envelope envelope;
+
+    /** The number and the flag are those of an {@link Envelope}. */
+    public Message(Subject subject, int replay, boolean reconcile, Payload payload) {
+        this.type = payload.type();
+        this.subject = subject;
+        this.replay = replay;
+        this.reconcile = reconcile;
+        this.payload = payload;
+    }
+
+    /** @param subject the one that the envelope names */
+    public Message(Subject subject, Envelope envelope) {
+        subject.learn(ByteString.EMPTY, envelope.getTraceparent());
+        this.type = envelope.getType();
+        this.subject = subject;
+        this.replay = envelope.getReplay();
+        this.reconcile = envelope.getReconcile();
+        this.payload = null;
+        this.envelope = envelope;
+    }
+
+    /** The same event, with another object for its subject. */
+public Message about(Subject same) {
+if (same.equals(subject)) {
+return this;
+}
+return payload == null ? new Message(same, envelope()) : new Message(same, replay, reconcile, payload);
+}
+
+public int type() {
+        return type;
+    }
+
+    public Subject subject() {
+        return subject;
+    }
+
+    public int replay() {
+        return replay;
+    }
+
+    public boolean reconcile() {
+        return reconcile;
+    }
+
+    /** Null if it came in an envelope. */
+    public @Nullable Payload payload() {
+        return payload;
+    }
+
+    public Envelope envelope() {
+        if (envelope == null) {
+            envelope = Envelope.newBuilder()
+                    .setType(type)
+                    .setSubject(subject.key())
+                    .setReplay(replay)
+                    .setTraceparent(subject.traceparent())
+                    .setReconcile(reconcile)
+                    .setPayload(Objects.requireNonNull(payload).encode(subject))
+                    .build();
+        }
+        return envelope;
+    }
+}

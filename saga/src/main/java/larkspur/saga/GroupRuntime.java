@@ -1,0 +1,61 @@
+package larkspur.saga;
+
+import java.util.stream.Collectors;
+import larkspur.saga.transactions.GroupStore;
+import larkspur.saga.messaging.Inbox;
+import larkspur.saga.routing.LeaderRouter;
+import java.util.List;
+import larkspur.saga.messaging.LocalDelivery;
+import java.util.Map;
+import larkspur.saga.transactions.Surroundings;
+import larkspur.replication.Store;
+
+/**
+ * One term of leadership of a Raft group, and the services that work on the group during it. They share its log, so one may
+ * take another's events in the very entry that makes them: both commit, or neither does.
+ */
+final class GroupRuntime implements Store.Leader {
+    private final GroupStore group;
+    private final List<ServiceRuntime> services;
+
+    GroupRuntime(Surroundings world, LeaderRouter router, Store store, List<ServiceRuntime.Setup> setups) {
+        LocalDelivery local = new LocalDelivery();
+        this.group = new GroupStore(store, () -> setups.getFirst().share().stores(), local::drain);
+        this.services = setups.stream().map(setup -> new ServiceRuntime(world, router, group, local, setup)).toList();
+        Map<String, Inbox> inboxes = services.stream().collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));
+        services.forEach(service -> service.outbox.connect(inboxes));
+        group.slots().recover(number -> numbered(number).dispatcher()::recover);
+        services.forEach(ServiceRuntime::start);
+    }
+
+    List<ServiceRuntime> services() {
+        return services;
+    }
+
+    @Override
+    public void sealing() {
+        group.seal(() -> {
+            boolean any = true;
+            for (int round = 1; any; round++) {
+                any = false;
+                for (ServiceRuntime service : services) {
+                    any |= service.outbox.pack(round <= LocalDelivery.MOST_ROUNDS);
+                }
+            }
+            boolean writing = group.isWriting();
+            for (ServiceRuntime service : services) {
+                service.seal(writing);
+            }
+        });
+    }
+
+    @Override
+    public void deposed() {
+        group.depose();
+        services.forEach(ServiceRuntime::deposed);
+    }
+
+    private ServiceRuntime numbered(int number) {
+        return services.stream().filter(service -> service.store.number() == number).findAny().orElseThrow();
+    }
+}

@@ -1,0 +1,131 @@
+package larkspur.saga;
+
+import larkspur.saga.calls.Dispatcher;
+import java.time.Duration;
+import larkspur.saga.transactions.GroupStore;
+import larkspur.saga.messaging.Inbox;
+import larkspur.saga.calls.InheritedVerdicts;
+import larkspur.saga.routing.LeaderRouter;
+import java.util.List;
+import larkspur.saga.messaging.LocalDelivery;
+import larkspur.saga.calls.LookUpQueue;
+import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import larkspur.saga.messaging.Outbox;
+import java.util.function.Predicate;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.flow.Share;
+import larkspur.saga.transactions.Slot;
+import larkspur.replication.StoreId;
+import larkspur.saga.transactions.Surroundings;
+import larkspur.rules.Transaction;
+import larkspur.rules.Call;
+import larkspur.rules.Message;
+import larkspur.rules.Service;
+import larkspur.rules.v1.Envelope;
+
+/** One service at work during one term: its store, with the outbox, the inbox and the calls that belong to it. */
+final class ServiceRuntime implements ServiceStore.Outputs {
+    private static final Duration BUSY_UPKEEP_PERIOD = Duration.ofMillis(10);
+
+    /** How often waiting work is looked at again when nothing else prompts it. */
+    private static final Duration UPKEEP_PERIOD = Duration.ofMillis(100);
+
+    private static final Duration CLOCK_AGE_WHEN_BUSY = Duration.ofMillis(250);
+    private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
+
+    /** What a node keeps for a service's store from one term to the next. */
+    record Setup(StoreId id, Participant participant, List<Service> subscribers, Share share, InheritedVerdicts inherited) {}
+
+    final ServiceStore store;
+    final Outbox outbox;
+    final Inbox inbox;
+    private final LookUpQueue lookUps;
+    private final @Nullable Dispatcher dispatcher;
+
+    ServiceRuntime(Surroundings world, LeaderRouter router, GroupStore group, LocalDelivery local, Setup setup) {
+        Participant participant = setup.participant();
+        this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
+        this.outbox = new Outbox(store, router, local, setup.subscribers());
+        this.inbox = new Inbox(store, router);
+        this.lookUps = new LookUpQueue(store, participant.ledgers());
+        this.dispatcher = participant.outlet().map(outlet -> new Dispatcher(store, outlet, participant.ledgers(), router, setup.inherited())).orElse(null);
+        setup.share().addStores(1);
+    }
+
+    /** Once the group's services are connected, and its slots recovered. */
+    void start() {
+        if (dispatcher != null) {
+            dispatcher.start();
+        }
+        store.world().loop().execute(this::upkeep);
+    }
+
+    /** @param writing whether the log is busy anyway, so that housekeeping costs no entry of its own */
+    void seal(boolean writing) {
+        if (dispatcher != null) {
+            dispatcher.seal();
+        }
+        if (writing) {
+            outbox.trim();
+            store.header().saveClockAfter(CLOCK_AGE_WHEN_BUSY);
+        }
+        store.seal();
+    }
+
+    void deposed() {
+        store.share().addStores(-1);
+        if (dispatcher != null) {
+            dispatcher.deposed();
+        }
+    }
+
+    Dispatcher dispatcher() {
+        if (dispatcher == null) {
+            throw new IllegalStateException(store.id() + " has no provider");
+        }
+        return dispatcher;
+    }
+
+    @Override
+    public void publish(Message event) { outbox.add(event); }
+
+    @Override
+    public void redeliver(Envelope event) { inbox.handleAgain(event, 0); }
+
+    @Override
+    public void check(Call call) { dispatcher().check(call); }
+
+    @Override
+    public void call(Slot subject, Call call) { dispatcher().add(subject, call); }
+
+    @Override
+    public void lookUp(Slot subject, long token) { lookUps.add(subject, token); }
+
+    private void upkeep() {
+        if (!store.isCurrent()) {
+            return;
+        }
+        store.noteAwake();
+        store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
+        outbox.upkeep();
+        boolean busy = false;
+        if (store.backpressure().hasRoom()) {
+            busy = store.service().upkeep(this::attemptPiece);
+            busy |= inbox.retryFailed();
+            lookUps.startWaiting();
+            busy |= dispatcher != null && dispatcher.upkeep();
+        }
+        // On a common beat, so that an idle node wakes once for all its stores.
+        Loop loop = store.world().loop();
+        long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores() : UPKEEP_PERIOD.toNanos();
+        long wait = busy ? period : period - Math.floorMod(loop.nanoTime(), period);
+        loop.schedule(Duration.ofNanos(wait), this::upkeep);
+    }
+
+    private Optional<Boolean> attemptPiece(Predicate<Transaction> piece) {
+        boolean[] result = {false};
+        return store.attempt(tx -> result[0] = piece.test(tx)) == null ? Optional.of(result[0]) : Optional.empty();
+    }
+}

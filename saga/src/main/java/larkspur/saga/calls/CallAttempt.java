@@ -1,0 +1,260 @@
+package larkspur.saga.calls;
+
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import larkspur.saga.transactions.Failures;
+import larkspur.saga.gate.Gate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import larkspur.saga.transactions.ServiceStore;
+import java.util.stream.Stream;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.Call;
+import larkspur.rules.v1.Verdict;
+import larkspur.saga.calls.Provider.Answer;
+import larkspur.saga.gate.Gate.Result;
+
+/**
+ * One attempt at a task, from its permit to its answer. This is what keeps a call from executing twice.
+ *
+ * <p>The task is committed in its slot before its request leaves, so that whoever finds it after a crash knows that it is in doubt.
+ * A key in doubt is never sent again: it is closed, which yields its verdict or blocks it for good, and only then is a new key
+ * committed and used. So it doesn't matter how soon the provider forgets keys, or how late a request from a frozen leader arrives.
+ *
+ * <p>After a cold start the store may be an old copy, and know less than the provider. So a call of an earlier incarnation is not
+ * made until its subject has been looked up and its service has seen the verdicts.
+ */
+final class CallAttempt implements Runnable, Consumer<Answer> {
+    /** A request whose commit took this long is not sent: this node was probably frozen, and another has taken over. */
+    private static final long TOO_OLD_MILLIS = 5000;
+
+    private enum Stage {
+        COMMITTING,
+        /** For an earlier leader's verdict, or for a look-up that reconciles. */
+        WAITING,
+        /** The provider's answer will settle the key. */
+        SENT,
+        FINISHED
+    }
+
+    private final ServiceStore store;
+    private final Outlet outlet;
+    private final Dispatcher dispatcher;
+    private final Task task;
+    private final Gate.Permit permit;
+
+    /** At the other providers, if the call needs reconciling. */
+    private final LookUp lookUp;
+
+    private final long startMillis;
+    private final int bytes;
+    private long preparedMillis;
+    private Stage stage = Stage.COMMITTING;
+
+    /** It must be run once the task's slot has committed. */
+    CallAttempt(ServiceStore store, Outlet outlet, Dispatcher dispatcher, Task task, Gate.Permit permit, LookUp lookUp) {
+        this.store = store;
+        this.outlet = outlet;
+        this.dispatcher = dispatcher;
+        this.task = task;
+        this.permit = permit;
+        this.lookUp = lookUp;
+        this.startMillis = store.elapsedMillis();
+        this.preparedMillis = startMillis;
+        this.bytes = task.bytes();
+        store.share().addBytesInFlight(bytes);
+    }
+
+    static Result resultOf(Answer answer) {
+        return switch (answer) {
+            case Provider.Decided _, Provider.Listed _, Provider.Invalid _ -> Result.ANSWERED;
+            case Provider.Blocked _ -> Result.UNUSED;
+            case Provider.Throttled _ -> Result.THROTTLED;
+            case Provider.Refused _, Provider.InDoubt _ -> Result.FAILED;
+        };
+    }
+
+    @Override
+    public void run() {
+        stage = Stage.WAITING;
+        if (store.elapsedMillis() - preparedMillis > TOO_OLD_MILLIS) {
+            leave(Result.UNUSED, () -> dispatcher.putBack(task));
+        } else if (dispatcher.needsReconciling(task.call)) {
+            lookUp.run(task.subject, this::lookUpOwn);
+        } else if (dispatcher.isExpired(task.call)) {
+            leave(Result.UNUSED, this::expire);
+        } else if (task.call.inDoubt()) {
+            dispatcher.inherited().await(task.place.number(), this::resolve);
+        } else {
+            stage = Stage.SENT;
+            permit.sent();
+            outlet.provider().send(task.subject, task.call, this);
+        }
+    }
+
+    /** The term is over. Returns whether an answer is on its way that the next leader could use. */
+    boolean interrupt() {
+        if (stage == Stage.COMMITTING) {
+            finish(Result.UNUSED);
+        }
+        return stage == Stage.SENT;
+    }
+
+    @Override
+    public void accept(Answer answer) {
+        end(answer, false);
+    }
+
+    /** Closes the key, unless the leader that sent it has passed on its verdict. */
+    private void resolve(Optional<Verdict> inherited) {
+        if (inherited.isPresent() || !store.isCurrent()) {
+            leave(Result.UNUSED, () -> decide(inherited.orElseThrow(), false));
+            return;
+        }
+        stage = Stage.SENT;
+        permit.countLookup();
+        permit.sent();
+        outlet.provider().close(task.subject, task.call, answer -> {
+            if (answer instanceof Provider.Blocked && store.isCurrent()) {
+                goOnWith(task.call.withNextKey());
+            } else {
+                end(answer, true);
+            }
+        });
+    }
+
+    /** Takes the other providers' answer, and asks the call's own. */
+    private void lookUpOwn(Answer elsewhere) {
+        if (!(elsewhere instanceof Provider.Listed(List<Verdict> others)) || !store.isCurrent()) {
+            leave(Result.UNUSED, elsewhere instanceof Provider.Throttled ? () -> dispatcher.putBack(task) : this::postpone);
+            return;
+        }
+        // The key is about to be closed, so it must not be sent whatever becomes of this look-up.
+        task.call = task.call.withDoubt(true);
+        permit.countLookup();
+        permit.sent();
+        outlet.provider().lookUp(task.subject, task.call, answer -> {
+            if (!(answer instanceof Provider.Listed(List<Verdict> own))) {
+                end(answer, true);
+            } else if (store.isCurrent() && store.backpressure().hasRoom()) {
+                reconcile(Stream.concat(others.stream(), own.stream()).toList());
+            } else {
+                leave(Result.ANSWERED, () -> dispatcher.putBack(task));
+            }
+        });
+    }
+
+    private void reconcile(List<Verdict> verdicts) {
+        List<Call> next = new ArrayList<>(1);
+        RuntimeException failure = store.attempt(tx -> outlet.caller().reconcile(tx, task.subject, task.call, verdicts).ifPresent(next::add));
+        if (next.isEmpty()) {
+            finish(Result.ANSWERED);
+            concludeLookUp(failure);
+        } else {
+            goOnWith(next.getFirst().asOf(store.header().incarnation()));
+        }
+    }
+
+    /** Commits a new key, and then uses the same permit for it. */
+    private void goOnWith(Call call) {
+        task.call = call;
+        stage = Stage.COMMITTING;
+        preparedMillis = store.elapsedMillis();
+        store.slots().change(task.subject);
+        store.whenCommitted(this);
+    }
+
+    private void end(Answer answer, boolean lookedUp) {
+        dispatcher.handover().answered(task.place.number(), answer);
+        Result result = resultOf(answer);
+        // A call that ran out of time or lost its connection while this node stood still is no failure of the provider's.
+        boolean ownFault = result == Result.FAILED && store.hasStalledSince(startMillis);
+        leave(ownFault ? Result.UNUSED : result, () -> record(answer, lookedUp, ownFault));
+    }
+
+    private void record(Answer answer, boolean lookedUp, boolean ownFault) {
+        switch (answer) {
+            case Provider.Decided(Verdict verdict) -> decide(verdict, lookedUp);
+            case Provider.Invalid(String error) -> conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
+            case Provider.Blocked _ -> {
+                task.call = task.call.withNextKey();
+                dispatcher.putBack(task);
+            }
+            case Provider.Throttled _ -> dispatcher.putBack(task);
+            case Provider.Refused(String error) -> fail(error, ownFault);
+            case Provider.InDoubt(String error) -> {
+                task.call = task.call.withDoubt(true);
+                fail(error, ownFault);
+            }
+            case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");
+        }
+    }
+
+    private void decide(Verdict verdict, boolean lookedUp) {
+        RuntimeException failure = store.attempt(tx -> outlet.caller().onVerdict(tx, task.subject, task.call, verdict));
+        if (lookedUp) {
+            concludeLookUp(failure);
+        } else {
+            conclude(failure);
+        }
+    }
+
+    /** A look-up gives the provider's last word on a key. If the service can't use that, asking again would not help. */
+    private void concludeLookUp(@Nullable RuntimeException failure) {
+        if (failure instanceof UnreadableException) {
+            String error = String.valueOf(failure.getMessage());
+            conclude(store.attempt(tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error)));
+        } else {
+            conclude(failure);
+        }
+    }
+
+    /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */
+    private void conclude(@Nullable RuntimeException failure) {
+        dispatcher.answered(task.call);
+        if (failure == null) {
+            dispatcher.land(task);
+        } else {
+            task.call = task.call.withDoubt(true);
+            fail(Failures.describe(failure), false);
+        }
+    }
+
+    private void fail(String error, boolean ownFault) {
+        if (ownFault) {
+            dispatcher.putBack(task);
+        } else {
+            dispatcher.land(task);
+            dispatcher.failed(task, store.elapsedMillis() - startMillis, error);
+        }
+    }
+
+    private void expire() {
+        if (dispatcher.expire(task)) {
+            dispatcher.land(task);
+        } else {
+            postpone();
+        }
+    }
+
+    private void postpone() {
+        dispatcher.land(task);
+        dispatcher.postpone(task);
+    }
+
+    /** Gives the permit back at once, since the gate must not take this node's own wait for the provider's. */
+    private void leave(Result result, Runnable writes) {
+        finish(result);
+        if (store.isCurrent()) {
+            store.backpressure().whenRoom(writes);
+        }
+    }
+
+    private void finish(Result result) {
+        stage = Stage.FINISHED;
+        permit.finish(result);
+        lookUp.cancel();
+        store.share().addBytesInFlight(-bytes);
+    }
+}

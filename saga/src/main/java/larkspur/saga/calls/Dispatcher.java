@@ -1,0 +1,360 @@
+package larkspur.saga.calls;
+
+import java.util.ArrayList;
+import larkspur.rules.Backoff;
+import larkspur.saga.flow.CatchUp;
+import java.time.Duration;
+import larkspur.saga.gate.Gate;
+import larkspur.saga.routing.LeaderRouter;
+import java.util.List;
+import larkspur.platform.Loop;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import larkspur.rules.RecordReader;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.flow.Share;
+import larkspur.saga.transactions.Slot;
+import larkspur.rules.Call;
+import larkspur.rules.Caller;
+import larkspur.saga.calls.Task.Place;
+import larkspur.saga.gate.Gate.Lane;
+
+/** Decides when a store's calls are made: it queues them, lets them through the gate, backs them off and gives them up. */
+public final class Dispatcher {
+    private static final Duration GATE_POLL = Duration.ofMillis(5);
+    private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
+    private static final int ABANDONS_AT_A_TIME = 200;
+
+    /** As long as the first back-off. */
+    private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
+
+    /** One operation's way through the gate. */
+    private record Lanes(Call.Operation operation, Gate.Circuit circuit, TaskQueue first, TaskQueue retries) {}
+
+    private record Permits(Gate.Permit call, LookUp lookUp) {}
+
+    private final ServiceStore store;
+    private final Outlet outlet;
+    private final Caller caller;
+    private final List<LedgerSource> ledgers;
+    private final OutageTimer outage;
+    private final CatchUp catchUp;
+    private final VerdictHandover handover;
+    private final InheritedVerdicts inherited;
+
+    /** In order of priority. */
+    private final List<Lanes> operations = new ArrayList<>();
+
+    private final Lanes forward;
+    private final List<Task> arrivals = new ArrayList<>();
+    private boolean polling;
+
+    public Dispatcher(ServiceStore store, Outlet outlet, List<LedgerSource> ledgers, LeaderRouter router, InheritedVerdicts inherited) {
+        this.store = store;
+        this.outlet = outlet;
+        this.caller = outlet.caller();
+        this.ledgers = ledgers;
+        this.inherited = inherited;
+        this.handover = new VerdictHandover(store.world().loop(), router, store.id());
+        this.outage = new OutageTimer(store, outlet);
+        this.catchUp = new CatchUp(store.world().loop().nanoTime());
+        caller.followUpOperations().forEach(operation -> open(operation, Lane.URGENT));
+        this.forward = open(caller.forwardOperation(), Lane.FIRST);
+    }
+
+    /** Reads a call that an earlier leader had in flight. */
+    public Slot.Pin recover(Slot subject, RecordReader record) {
+        return Task.read(store.number(), caller.callFormat(), subject, record);
+    }
+
+    /** Sends the recovered calls back to their places, to pass this node's gate. */
+    public void start() {
+        for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
+            store.backpressure().whenRoom(() -> putBack((Task) pin));
+        }
+    }
+
+    public void check(Call call) {
+        lanesOf(call);
+    }
+
+    /** A call that can't go out at once is queued when the entry is sealed, since by then it may have its turn. */
+    public void add(Slot subject, Call call) {
+        Task task = new Task(store.number(), caller.callFormat(), subject, call, new Place(0, store.header().nextTask()));
+        task.outageMillis = outage.startMillis();
+        if (polling || !arrivals.isEmpty() || !launch(task)) {
+            arrivals.add(task);
+            store.requestSeal();
+        }
+    }
+
+    public void seal() {
+        for (Lanes lanes : operations) {
+            startWaiting(lanes, lanes.retries());
+            startWaiting(lanes, lanes.first());
+        }
+        for (Task task : arrivals) {
+            if (!launch(task)) {
+                enqueue(task);
+            }
+        }
+        arrivals.clear();
+        pollWhileWaiting();
+    }
+
+    /** Returns whether it has more to do at once. */
+    public boolean upkeep() {
+        outage.tick();
+        if (forward.first().peek() == null && forward.retries().peek() == null) {
+            outage.ping();
+        }
+        pollWhileWaiting();
+        boolean more = giveUpWaiting(forward.retries());
+        return giveUpWaiting(forward.first()) || more;
+    }
+
+    public void deposed() {
+        List<Long> awaited = new ArrayList<>();
+        for (Slot.Pin pin : store.slots().pinsOf(store.number())) {
+            Task task = (Task) pin;
+            if (task.attempt != null && task.attempt.interrupt()) {
+                awaited.add(task.place.number());
+            }
+        }
+        handover.begin(awaited);
+    }
+
+    VerdictHandover handover() {
+        return handover;
+    }
+
+    InheritedVerdicts inherited() {
+        return inherited;
+    }
+
+    boolean needsReconciling(Call call) {
+        return call.incarnation() != store.header().incarnation();
+    }
+
+    boolean isExpired(Call call) {
+        return call.deadline() != 0 && call.deadline() <= store.world().wallClock().millis();
+    }
+
+    void answered(Call call) {
+        if (isForward(call)) {
+            outage.answered();
+        }
+    }
+
+    /** Takes a task out of its slot, for good unless it is queued again. */
+    void land(Task task) {
+        task.attempt = null;
+        store.slots().unpin(task.subject, task);
+    }
+
+    /** A task that was in flight waits again, in its old place. */
+    void putBack(Task task) {
+        land(task);
+        enqueue(task);
+        pollWhileWaiting();
+    }
+
+    /** A task that has landed could not go on, through no fault of its provider. */
+    void postpone(Task task) {
+        retryIn(task, POSTPONEMENT.toMillis());
+    }
+
+    /** A task that has landed has failed. It backs off, or is given up if its budget was spent when this attempt began. */
+    void failed(Task task, long tookMillis, String error) {
+        long failing = task.failingSince != Task.NOT_FAILING ? failingMillis(task) : Math.max(failingMillis(task), tookMillis);
+        task.failingSince = store.elapsedMillis() - failing;
+        task.error = error;
+        long wait = Backoff.of(task.subject.key()).nextAttemptAt(failing) - failing;
+        if (wasSpent(task, tookMillis)) {
+            if (!abandon(task)) {
+                retryIn(task, wait);
+            }
+        } else if (isForward(task.call)) {
+            long nextIn = needsReconciling(task.call) ? wait : Math.clamp(outlet.retryBudget().toMillis() - failing, 0, wait);
+            store.attempt(tx -> caller.onDelayed(tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
+            retryIn(task, nextIn);
+        } else {
+            retryIn(task, wait);
+        }
+    }
+
+    /** Returns whether the service has taken the call back. */
+    boolean expire(Task task) {
+        return store.attempt(tx -> caller.onExpired(tx, store.slots().current(task.subject), task.call)) == null;
+    }
+
+    private boolean abandon(Task task) {
+        String error = task.error.isEmpty() ? "not tried: the provider was down throughout" : task.error;
+        return store.attempt(tx -> caller.onAbandoned(tx, store.slots().current(task.subject), task.call, error)) == null;
+    }
+
+    private void retryIn(Task task, long millis) {
+        task.isRetry = true;
+        task.place = new Place(store.elapsedMillis() + millis, store.header().nextTask());
+        enqueue(task);
+    }
+
+    private void enqueue(Task task) {
+        Lanes lanes = lanesOf(task.call);
+        task.subject = store.slots().current(task.subject);
+        (task.isRetry ? lanes.retries() : lanes.first()).add(task);
+        catchUp.queued(weightOf(task));
+    }
+
+    private Lanes open(Call.Operation operation, Lane lane) {
+        Lanes lanes = new Lanes(
+                operation,
+                outlet.gate().circuit(operation.word()),
+                new TaskQueue(store, caller.callFormat(), operation, lane),
+                new TaskQueue(store, caller.callFormat(), operation, Lane.RETRY));
+        operations.add(lanes);
+        return lanes;
+    }
+
+    /** Starts a new task, unless others wait before it or the gate is shut. */
+    private boolean launch(Task task) {
+        Lanes lanes = lanesOf(task.call);
+        Permits permits = lanes.first().peek() == null ? tryAcquire(lanes, lanes.first(), task.call) : null;
+        if (permits != null) {
+            start(task, permits);
+        }
+        return permits != null;
+    }
+
+    private void start(Task task, Permits permits) {
+        task.subject = store.slots().pin(task.subject, task);
+        task.attempt = new CallAttempt(store, outlet, this, task, permits.call(), permits.lookUp());
+        store.whenCommitted(task.attempt);
+    }
+
+    private void startWaiting(Lanes lanes, TaskQueue queue) {
+        while (isDue(queue) && catchUp.allows() && store.backpressure().hasRoom()) {
+            // The oldest may be failing by themselves, so a newer order makes the better probe.
+            boolean probe = queue.lane() == Lane.FIRST && lanes.circuit().isDown();
+            Task task = Objects.requireNonNull(probe ? queue.peekLast() : queue.peek());
+            Permits permits = tryAcquire(lanes, queue, task.call);
+            if (permits == null) {
+                return;
+            }
+            queue.remove(task);
+            catchUp.started(weightOf(task));
+            start(task, permits);
+        }
+    }
+
+    private boolean isDue(TaskQueue queue) {
+        Task next = queue.peek();
+        return next != null && next.place.dueMillis() <= store.elapsedMillis();
+    }
+
+    private void pollWhileWaiting() {
+        if (polling) {
+            return;
+        }
+        boolean waiting = false;
+        boolean hopeful = false;
+        for (Lanes lanes : operations) {
+            boolean due = isDue(lanes.first()) || isDue(lanes.retries());
+            waiting |= due;
+            boolean down = due && lanes.circuit().isDown();
+            hopeful |= due && !down;
+            if (down) {
+                catchUp.outage();
+            }
+        }
+        if (!waiting) {
+            catchUp.caughtUp();
+            return;
+        }
+        polling = true;
+        Loop loop = store.world().loop();
+        Duration delay = hopeful ? GATE_POLL : GATE_POLL_WHILE_DOWN;
+        long setAt = loop.nanoTime();
+        loop.schedule(delay, () -> {
+            polling = false;
+            catchUp.polled(setAt, setAt + delay.toNanos(), loop.nanoTime(), store.share().stores());
+            if (store.isCurrent()) {
+                store.requestSeal();
+            }
+        });
+    }
+
+    /**
+     * A task whose budget is spent still gets its turn, unless a call that left after the budget's end has shown that turn to be
+     * hopeless. The provider may have come back at the last moment.
+     */
+    private boolean giveUpWaiting(TaskQueue queue) {
+        Task oldest = queue.peek();
+        if (oldest == null) {
+            return false;
+        }
+        if (wasSpent(oldest, 0)) {
+            forward.circuit().hastenProbe();
+        }
+        Optional<Duration> hopeless = forward.circuit().lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
+        Predicate<Task> over = task -> hasExpired(task) || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
+        boolean any = false;
+        for (Task task : queue.waiting(over, ABANDONS_AT_A_TIME)) {
+            if (store.backpressure().hasRoom() && (hasExpired(task) ? expire(task) : abandon(task))) {
+                queue.remove(task);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** A call that needs reconciling may have succeeded long ago, so it is neither expired nor spent. */
+    private boolean hasExpired(Task task) {
+        return isExpired(task.call) && !needsReconciling(task.call);
+    }
+
+    private boolean wasSpent(Task task, long millisAgo) {
+        return isForward(task.call) && !needsReconciling(task.call) && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
+    }
+
+    /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */
+    private long failingMillis(Task task) {
+        return Math.max(0, task.failingSince != Task.NOT_FAILING ? store.elapsedMillis() - task.failingSince : outage.spentMillis() - task.outageMillis);
+    }
+
+    private boolean isForward(Call call) {
+        return call.operation().equals(forward.operation());
+    }
+
+    private Lanes lanesOf(Call call) {
+        for (int index = 0; index < operations.size(); index++) {
+            if (operations.get(index).operation().equals(call.operation())) {
+                return operations.get(index);
+            }
+        }
+        throw new IllegalArgumentException(store.id() + " has no operation " + call.operation().word());
+    }
+
+    private @Nullable Permits tryAcquire(Lanes lanes, TaskQueue queue, Call call) {
+        if (isForward(call) && !store.share().hasRoomForForwardCall()) {
+            return null;
+        }
+        // Whether to capture or undo depends only on what this provider has done.
+        LookUp lookUp = isForward(call) && needsReconciling(call) ? LookUp.tryAcquire(ledgers) : LookUp.NOWHERE;
+        if (lookUp == null) {
+            return null;
+        }
+        Gate.Permit permit = lanes.circuit().tryAcquire(queue.lane());
+        if (permit == null) {
+            lookUp.cancel();
+            return null;
+        }
+        return new Permits(permit, lookUp);
+    }
+
+    private static int weightOf(Task task) {
+        return 1 + task.bytes() / Share.ORDINARY_BYTES;
+    }
+}

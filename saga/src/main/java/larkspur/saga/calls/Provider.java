@@ -1,0 +1,47 @@
+package larkspur.saga.calls;
+
+import org.jspecify.annotations.Nullable;
+import larkspur.rules.Subject;
+import java.util.List;
+import java.util.function.Consumer;
+import larkspur.rules.Call;
+import larkspur.rules.v1.Verdict;
+
+/** An outside system. Each method makes one request, never repeats it, and calls back once, later, on the loop. */
+public interface Provider {
+    /** Makes the call under its key. */
+    void send(Subject subject, Call call, Consumer<Answer> callback);
+
+    /** Closes the call's key for good: the answer is its verdict, or {@link Blocked} if it had none. */
+    void close(Subject subject, Call call, Consumer<Answer> callback);
+
+    /** Asks for all the subject's verdicts, which are {@link Listed}. If a call is given, it first closes that call's key. */
+    void lookUp(Subject subject, @Nullable Call closing, Consumer<Answer> callback);
+
+    /** Asks, with no effect, whether an operation would be served. */
+    void ping(Call.Operation operation, Consumer<Boolean> callback);
+
+    /** How a request ended. A timeout is not a no. */
+    sealed interface Answer {}
+
+    /** The provider's yes or no. */
+    record Decided(Verdict verdict) implements Answer {}
+
+    /** A subject's verdicts, in the order of their execution. */
+    record Listed(List<Verdict> verdicts) implements Answer {}
+
+    /** Nothing has executed under the key, and nothing will. */
+    record Blocked() implements Answer {}
+
+    /** The provider is over its capacity. This request did nothing. */
+    record Throttled() implements Answer {}
+
+    /** The provider is down. This request did nothing. */
+    record Refused(String error) implements Answer {}
+
+    /** The provider will never take this request. It did nothing. */
+    record Invalid(String error) implements Answer {}
+
+    /** This request may have executed, or may yet. */
+    record InDoubt(String error) implements Answer {}
+}

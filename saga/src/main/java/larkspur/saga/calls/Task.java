@@ -1,0 +1,93 @@
+package larkspur.saga.calls;
+
+import org.jspecify.annotations.Nullable;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
+import larkspur.saga.transactions.Slot;
+import larkspur.saga.v1.StoredTask;
+import larkspur.rules.Call;
+
+/**
+ * A call that has not had its verdict. While it waits it is a row of a {@link TaskQueue}. In flight it is part of its subject's
+ * slot, and that alone says that it is in doubt.
+ */
+final class Task extends Slot.Pin {
+    static final long NOT_FAILING = Long.MIN_VALUE;
+
+    private static final int OWN_BYTES = 256;
+
+    /** A task's place in a queue. First attempts are all due at 0. */
+    record Place(long dueMillis, long number) implements Comparable<Place> {
+        @Override
+        public int compareTo(Place other) {
+            return dueMillis != other.dueMillis ? Long.compare(dueMillis, other.dueMillis) : Long.compare(number, other.number);
+        }
+    }
+
+    private final Call.Format format;
+
+    Slot subject;
+
+    /** In flight, it is in doubt only if an earlier request had put it so. */
+    Call call;
+
+    Place place;
+    boolean isRetry;
+
+    /** The outage clock when the task was made. */
+    long outageMillis;
+
+    /** On the store's elapsed time. */
+    long failingSince = NOT_FAILING;
+
+    String error = "";
+
+    @Nullable
+    CallAttempt attempt;
+
+    Task(int service, Call.Format format, Slot subject, Call call, Place place) {
+        super(service);
+        this.format = format;
+        this.subject = subject;
+        this.call = call;
+        this.place = place;
+    }
+
+    /** One that an earlier leader had in flight. */
+    static Task read(int service, Call.Format format, Slot subject, RecordReader record) {
+        Task task = new Task(service, format, subject, format.read(record).withDoubt(true), new Place(record.number(), record.number()));
+        task.isRetry = record.flag();
+        task.outageMillis = record.number();
+        task.failingSince = record.flag() ? record.number() : NOT_FAILING;
+        task.error = record.text();
+        return task;
+    }
+
+    @Override
+    protected void write(RecordWriter record) {
+        format.write(call, record);
+        record.number(place.dueMillis).number(place.number).flag(isRetry).number(outageMillis).flag(failingSince != NOT_FAILING);
+        if (failingSince != NOT_FAILING) {
+            record.number(failingSince);
+        }
+        record.text(error);
+    }
+
+    static Task load(int service, Call.Format format, Slot subject, Place place, StoredTask row) {
+        Task task = new Task(service, format, subject, format.load(subject, row.getCall()), place);
+        task.outageMillis = row.getOutageMillis();
+        task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
+        task.error = row.getError();
+        return task;
+    }
+
+    StoredTask toRow() {
+        StoredTask.Builder row = StoredTask.newBuilder().setCall(format.store(subject, call)).setOutageMillis(outageMillis).setError(error);
+        return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
+    }
+
+    /** About what it takes in memory, or in a request. */
+    int bytes() {
+        return OWN_BYTES + subject.body().size();
+    }
+}

@@ -1,0 +1,122 @@
+package larkspur.saga.calls;
+
+import com.google.protobuf.ByteString;
+import larkspur.rules.Bytes;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.v1.StoredTask;
+import java.util.TreeMap;
+import larkspur.rules.Call;
+import larkspur.rules.Table;
+import larkspur.saga.calls.Task.Place;
+import larkspur.saga.gate.Gate.Lane;
+
+/**
+ * The tasks that wait in one lane of one operation, by when they are due and then by age. All are rows of the store, and only the
+ * head of the queue is also in memory. So a backlog of millions costs disk and nothing else.
+ */
+final class TaskQueue {
+    private static final Table<StoredTask> TASKS = new Table<>('T', StoredTask.getDefaultInstance());
+    private static final int MOST_IN_MEMORY = 2048;
+
+    /** For one lane of one operation, in all the stores that a node leads. */
+    private static final int MOST_BYTES_IN_MEMORY = 4 << 20;
+
+    private static final int READS_AT_A_TIME = 256;
+
+    /** The size is kept, since a subject may learn its body later. */
+    private record Waiting(Task task, int bytes) {}
+
+    private final ServiceStore store;
+    private final Call.Format format;
+    private final Lane lane;
+    private final ByteString prefix;
+    private final NavigableMap<Place, Waiting> head = new TreeMap<>();
+    private int headBytes;
+
+    /** Tasks from here on are only in the store. Null if there are none. */
+    private @Nullable Place unread = new Place(0, 0);
+
+    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane) {
+        this.store = store;
+        this.format = format;
+        this.lane = lane;
+        this.prefix = ByteString.copyFromUtf8(operation.word() + (lane == Lane.RETRY ? "/r" : "/f"));
+    }
+
+    Lane lane() {
+        return lane;
+    }
+
+    void add(Task task) {
+        TASKS.insert(store.rows(), keyOf(task.place), task.toRow());
+        if (unread == null || task.place.compareTo(unread) < 0) {
+            remember(task);
+            while (head.size() > MOST_IN_MEMORY || (isHeadLarge() && head.size() > 1)) {
+                unread = head.lastKey();
+                forget(unread);
+            }
+        }
+    }
+
+    void remove(Task task) {
+        TASKS.delete(store.rows(), keyOf(task.place));
+        forget(task.place);
+    }
+
+    /** The first task. */
+    @Nullable
+    Task peek() {
+        while (head.isEmpty() && unread != null) {
+            read(unread);
+        }
+        return head.isEmpty() ? null : head.firstEntry().getValue().task;
+    }
+
+    /** The last of those in memory. */
+    @Nullable
+    Task peekLast() {
+        return peek() == null ? null : head.lastEntry().getValue().task;
+    }
+
+    /** Those near the front that pass the test. */
+    List<Task> waiting(Predicate<Task> test, int limit) {
+        return peek() == null ? List.of() : head.values().stream().map(Waiting::task).filter(test).limit(limit).toList();
+    }
+
+    private void remember(Task task) {
+        head.put(task.place, new Waiting(task, task.bytes()));
+        headBytes += task.bytes();
+    }
+
+    private void forget(Place place) {
+        Waiting waiting = head.remove(place);
+        headBytes -= waiting == null ? 0 : waiting.bytes;
+    }
+
+    private boolean isHeadLarge() {
+        return headBytes > MOST_BYTES_IN_MEMORY / store.share().stores();
+    }
+
+    private void read(Place from) {
+        unread = null;
+        TASKS.scan(store.rows(), prefix, keyOf(from), (key, row) -> {
+            Place place = new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
+            if (head.size() == READS_AT_A_TIME || isHeadLarge()) {
+                unread = place;
+                return false;
+            }
+            Task task = Task.load(store.number(), format, store.slots().of(row.getCall().getSubject()), place, row);
+            task.isRetry = lane == Lane.RETRY;
+            remember(task);
+            return true;
+        });
+    }
+
+    private ByteString keyOf(Place place) {
+        return Bytes.of(prefix, place.dueMillis(), place.number());
+    }
+}

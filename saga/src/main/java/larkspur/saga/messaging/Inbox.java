@@ -1,0 +1,199 @@
+package larkspur.saga.messaging;
+
+import larkspur.saga.transactions.Failures;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.ParkedMessages;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Slot;
+import larkspur.rules.Message;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.replication.StoreId;
+import larkspur.rules.Bytes;
+import larkspur.rules.Rows;
+import larkspur.rules.Service;
+import larkspur.rules.Table;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Envelope;
+import larkspur.saga.v1.Batch;
+import larkspur.saga.v1.Delivery;
+import larkspur.saga.v1.FailedEvent;
+import larkspur.saga.v1.ParkedEvents;
+import larkspur.saga.v1.Receipt;
+import larkspur.saga.v1.SagaMessage;
+import larkspur.saga.v1.StoreHeader;
+import larkspur.saga.v1.StoreHeaderOrBuilder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Hands each event to the service exactly once. It remembers one number for each sender, the last batch taken, and writes it
+ * in the same entry as the work. An event that fails is set aside in that entry too, so it holds up no other.
+ */
+public final class Inbox {
+    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
+    /** By when each is due. */
+    private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
+
+    
+    private static final int TRIES = 3;
+    private static final int FIRST_WAIT_MILLIS = 1000;
+    private static final int MOST_DOUBLINGS = 5;
+    private static final int RETRIES_AT_A_TIME = 200;
+    private static final int RETRY_BYTES_AT_A_TIME = 256 << 10;
+
+    private final ServiceStore store;
+    private final LeaderRouter router;
+    private final Service service;
+    private boolean lossReported;
+    private boolean mayHaveFailed = true;
+
+    public Inbox(ServiceStore store, LeaderRouter router) {
+        this.store = store;
+        this.router = router;
+        this.service = store.service();
+    }
+
+    /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
+    public void receive(int fromNode, Delivery delivery) {
+        if (delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
+            // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
+             turnDown(router, fromNode, store.id(), delivery);
+            if (delivery.getPredecessorAcknowledged()) {
+                store.whenConfirmed(() -> reportLoss(delivery.getSender()));
+            }
+            return;
+        }
+        Batch batch = delivery.getBatch();
+        long mark = take(delivery.getSenderNumber(), batch.getSequence(), batch.getEventsList().stream().map(this::open).toList());
+        Receipt.Builder receipt = Receipt.newBuilder().setMark(mark).setSubscriber(service.name());
+        StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
+        store.whenCommitted(() -> acknowledge(router, fromNode, origin, receipt));
+    }
+
+    /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */
+    long take(int sender, long sequence, List<Message> events) {
+        long mark = markOf(sender);
+        if (sequence <= mark) {
+            return mark;
+        }
+        for (Message event : events) {
+            handle(event, 0);
+        }
+        store.header().mark(sender, sequence);
+return sequence;
+}
+
+/** The same for a batch of one. */
+void take(int sender, long sequence, Message event) {
+if (sequence > markOf(sender)) {
+handle(event, 0);
+store.header().mark(sender, sequence);
+}
+}
+
+    /** Only a deposed leader can lack a mark that was acknowledged, unless its store has lost what it committed. */
+    private void reportLoss(String sender) {
+        if (!lossReported) {
+            LOG.error(
+                    "{} lacks events from {} that it had acknowledged. Its replicas have all lost data, as by a restore from a"
+                            + " backup. It takes no more from that sender",
+                    store.id(),
+                    sender);
+        }
+        lossReported = true;
+    }
+
+    private long markOf(int sender) {
+return store.header().markOf(sender);
+}
+
+private Message open(Envelope event) {
+return new Message(store.slots().of(event.getSubject()), event);
+}
+
+    public static void turnDown(LeaderRouter router, int fromNode, StoreId subscriber, Delivery delivery) {
+        StoreId origin = new StoreId(delivery.getSender(), subscriber.shard());
+        acknowledge(router, fromNode, origin, Receipt.newBuilder().setSubscriber(subscriber.service()));
+    }
+
+    private void handle(Message given, int earlierFailures) {
+Message event = given.about(store.slots().current((Slot) given.subject()));
+RuntimeException failure = store.attempt(tx -> {
+store.world().drill().onEvent(store.id().service(), event.subject().key());
+service.onEvent(tx, event);
+});
+        if (failure != null) {
+            Envelope dated = event.envelope().toBuilder()
+                    .setIncarnation(store.header().incarnation())
+                    .build();
+            setAside(dated, earlierFailures, failure);
+        }
+    }
+
+    /** Handles an event that was set aside, perhaps in an earlier incarnation. */
+    public void handleAgain(Envelope event, int earlierFailures) {
+        boolean reconcile =
+                event.getReconcile() || event.getIncarnation() != store.header().incarnation();
+        handle(open(event.toBuilder().setReconcile(reconcile).build()), earlierFailures);
+    }
+
+    private void setAside(Envelope event, int earlierFailures, RuntimeException failure) {
+        int failures = earlierFailures + 1;
+        boolean hopeless = failures >= TRIES || failure instanceof UnreadableException;
+        // Operators replay by subject, so an event without one would stay parked for good.
+        if (hopeless && !event.getSubject().isEmpty() && park(event, failure)) {
+            return;
+        }
+        long wait = (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS);
+        long due = store.elapsedMillis() + wait / 2 + store.world().random().nextLong(wait / 2);
+        FAILED.insert(
+                store.rows(),
+                Bytes.of(due, store.world().random().nextLong()),
+                FailedEvent.newBuilder().setEvent(event).setFailures(failures).build());
+        mayHaveFailed = true;
+    }
+
+    /** False if the service can't report it either. Parked in silence, no operator would ever know to replay it. */
+    private boolean park(Envelope event, RuntimeException failure) {
+return store.attempt(tx -> {
+ParkedMessages.add(tx, event);
+service.onParked(tx, open(event), Failures.describe(failure));
+}) == null;
+}
+
+    /** Returns whether more are due. */
+    public boolean retryFailed() {
+        if (!mayHaveFailed) {
+            return false;
+        }
+        mayHaveFailed = false;
+        long now = store.elapsedMillis();
+        Map<ByteString, FailedEvent> due = new LinkedHashMap<>();
+        int[] bytes = {0};
+        FAILED.scan(store.rows(), ByteString.EMPTY, ByteString.EMPTY, (key, failed) -> {
+            mayHaveFailed = true;
+            if (Bytes.longAt(key, 0) > now) {
+                return false;
+            }
+            due.put(key, failed);
+            bytes[0] += failed.getSerializedSize();
+            return due.size() < RETRIES_AT_A_TIME && bytes[0] < RETRY_BYTES_AT_A_TIME;
+        });
+        due.forEach((key, failed) -> {
+            FAILED.delete(store.rows(), key);
+             handleAgain(failed.getEvent(), failed.getFailures());
+        });
+        return due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
+    }
+
+    
+
+    
+
+    private static void acknowledge(LeaderRouter router, int node, StoreId origin, Receipt.Builder receipt) {
+        router.send(node, origin, SagaMessage.newBuilder().setReceipt(receipt));
+    }
+}

@@ -1,0 +1,183 @@
+package larkspur.saga.messaging;
+
+import larkspur.saga.transactions.Header;
+import java.util.stream.IntStream;
+import larkspur.saga.routing.LeaderRouter;
+import java.util.Map;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.rules.Message;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import larkspur.rules.Bytes;
+import larkspur.rules.Service;
+import larkspur.rules.Table;
+import larkspur.rules.v1.Envelope;
+import larkspur.saga.v1.Batch;
+import larkspur.saga.v1.Receipt;
+
+/**
+ * A store's outgoing events. They are packed into numbered batches in the same entry as the work that made them, and kept until
+ * every subscriber has taken them. So a batch that all take in that same entry leaves only its number and their marks.
+ */
+public final class Outbox {
+    private static final Table<Batch> BATCHES = new Table<>('O', Batch.getDefaultInstance());
+    private static final int BATCH_BYTES = 64 << 10;
+    private static final int TRIMS_AT_A_TIME = 1000;
+
+    private final ServiceStore store;
+    private final Header header;
+    private final LeaderRouter router;
+private final LocalDelivery local;
+    private final List<Service> subscribers;
+    private final List<Relay> relays = new ArrayList<>();
+    private final List<Message> unpacked = new ArrayList<>();
+    
+/** The inboxes that take each type of event, if all subscribers share this log. Otherwise empty. */
+private final List<List<Inbox>> localRoutes = new ArrayList<>();
+
+    private long committed;
+
+    public Outbox(ServiceStore store, LeaderRouter router, LocalDelivery local, List<Service> subscribers) {
+this.local = local;
+        this.store = store;
+        this.header = store.header();
+        this.router = router;
+        this.subscribers = subscribers;
+        this.committed = last();
+    }
+
+    /** @param neighbours the inboxes of the services that share this store's log, by name */
+public void connect(Map<String, Inbox> neighbours) {
+for (Service subscriber : subscribers) {
+relays.add(new Relay(store, this, router, subscriber, neighbours.get(subscriber.name())));
+}
+if (subscribers.stream().allMatch(subscriber -> neighbours.containsKey(subscriber.name()))) {
+int lastType = store.service().publishes().stream().max(Integer::compare).orElse(0);
+IntStream.rangeClosed(0, lastType).forEach(type -> localRoutes.add(subscribers.stream().filter(subscriber -> subscriber.reactsTo().contains(type)).map(subscriber -> neighbours.get(subscriber.name())).toList()));
+}
+}
+
+    /** An event that every subscriber takes in this very entry is a batch by itself, and is never encoded or stored. */
+public void add(Message event) {
+if (event.type() < localRoutes.size() && local.isOpen() && unpacked.isEmpty() && trimmed() == last()) {
+long sequence = header.nextBatch();
+header.trimTo(sequence);
+local.add(store.number(), sequence, event, localRoutes.get(event.type()));
+} else {
+unpacked.add(event);
+store.requestSeal();
+}
+}
+
+    /**
+     * Makes batches of the events so far, and returns whether there were any.
+     *
+     * @param offering whether relays may hand them on within this entry
+     */
+    public boolean pack(boolean offering) {
+        if (unpacked.isEmpty()) {
+            return false;
+        }
+        List<Message> events = List.copyOf(unpacked);
+unpacked.clear();
+        int start = 0;
+        int bytes = 0;
+        for (int end = 1; end <= events.size(); end++) {
+            Envelope event = events.get(end - 1).envelope();
+            bytes += event.getPayload().size() + event.getSubject().size();
+            if (bytes >= BATCH_BYTES || end == events.size()) {
+                addBatch(events.subList(start, end), offering);
+                start = end;
+                bytes = 0;
+            }
+        }
+        return true;
+    }
+
+    
+
+    
+
+    public void acknowledge(Receipt receipt) {
+        for (Relay relay : relays) {
+            if (relay.subscriber().service().equals(receipt.getSubscriber())) {
+                relay.acknowledge(receipt);
+            }
+        }
+    }
+
+    public void upkeep() {
+        relays.forEach(Relay::upkeep);
+         trim();
+    }
+
+    /** Deletes batches that no subscriber needs any more. */
+    public void trim() {
+        if (trimmed() == last()) {
+            return;
+        }
+        long floor = Math.min(settled(), trimmed() + TRIMS_AT_A_TIME);
+        for (long sequence = trimmed() + 1; sequence <= floor; sequence++) {
+            BATCHES.delete(store.rows(), Bytes.of(sequence));
+            header.trimTo(sequence);
+        }
+    }
+
+    long last() {
+        return header.lastBatch();
+    }
+
+    /** The last stored batch that has committed. */
+    long committed() {
+        return committed;
+    }
+
+    List<Message> read(long sequence) {
+        Batch batch =
+                Objects.requireNonNull(BATCHES.get(store.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
+        boolean old = sequence <= header.reconcileUpTo();
+return batch.getEventsList().stream().map(event -> old ? event.toBuilder().setReconcile(true).build() : event).map(event -> new Message(store.slots().of(event.getSubject()), event)).toList();
+    }
+
+    
+
+    static Batch batchOf(long sequence, List<Message> events) {
+        Batch.Builder batch = Batch.newBuilder().setSequence(sequence);
+        events.forEach(event -> batch.addEvents(event.envelope()));
+        return batch.build();
+    }
+
+    private void addBatch(List<Message> events, boolean offering) {
+        long sequence = header.nextBatch();
+        if (offering) {
+            offer(sequence, events);
+        }
+        if (trimmed() == sequence - 1 && settled() == sequence) {
+            header.trimTo(sequence);
+            return;
+        }
+        BATCHES.insert(store.rows(), Bytes.of(sequence), batchOf(sequence, events));
+        store.whenCommitted(() -> {
+            committed = sequence;
+            offer(sequence, events);
+        });
+    }
+
+    private void offer(long sequence, List<Message> events) {
+        for (Relay relay : relays) {
+            relay.offer(sequence, events);
+        }
+    }
+
+    private long settled() {
+        long settled = last();
+        for (Relay relay : relays) {
+            settled = Math.min(settled, relay.settled());
+        }
+        return settled;
+    }
+
+    long trimmed() { return header.trimmed();
+    }
+}

@@ -1,0 +1,204 @@
+package larkspur.saga.messaging;
+
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.rules.Message;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import larkspur.replication.StoreId;
+import larkspur.replication.Stores.Leadership;
+import larkspur.rules.Service;
+import larkspur.saga.v1.Batch;
+import larkspur.saga.v1.Delivery;
+import larkspur.saga.v1.Receipt;
+import larkspur.saga.v1.SagaMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Streams an outbox to one subscriber, in order and within a window of credit. It stores nothing: after any trouble it goes
+ * back to the oldest batch that is not acknowledged, and the subscriber's mark drops what is repeated.
+ *
+ * <p>A batch goes to another Raft group only once it has committed. A neighbour, which shares the sender's log, may have it at
+ * once, and needs no receipt: its mark can't commit without the batch, nor the batch's deletion without the mark.
+ */
+public final class Relay {
+    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
+    /** What may be unacknowledged, and so the most that a crash repeats. */
+    private static final int CREDIT_BYTES = 512 << 10;
+
+    private static final long PATIENCE_MILLIS = 500;
+    private static final int READS_AT_A_TIME = 256;
+
+    private record Sent(long sequence, int bytes) {}
+
+    private final ServiceStore store;
+    private final LeaderRouter router;
+    private final Outbox outbox;
+    private final @Nullable Inbox neighbour;
+    private final StoreId subscriber;
+    private final BitSet types = new BitSet();
+    private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+    private int unacknowledgedBytes;
+    /** The last batch that was sent or had nothing for this subscriber. */
+    private long cursor;
+    /** A mark that the subscriber has committed. Any, even 0, is a true predecessor of a batch with nothing owed before it. */
+    private long mark;
+
+    private @Nullable Leadership target;
+    private long progressMillis;
+    private boolean turnedDown;
+    private boolean broken;
+
+    Relay(ServiceStore store, Outbox outbox, LeaderRouter router, Service subscriber, @Nullable Inbox neighbour) {
+        this.store = store;
+        this.router = router;
+        this.outbox = outbox;
+        this.neighbour = neighbour;
+        this.subscriber = new StoreId(subscriber.name(), store.id().shard());
+        this.cursor = outbox.trimmed();
+        subscriber.reactsTo().forEach(types::set);
+        if (store.header().isStopped(subscriber.name())) {
+            stopForGood();
+        }
+    }
+
+    /** The subscriber needs no batch up to this one. */
+    long settled() {
+        skipTrimmed();
+return unacknowledged.isEmpty() ? cursor : unacknowledged.getFirst().sequence() - 1;
+    }
+
+    /** Takes a batch that has just been made or has just committed, which saves reading it back. */
+    void offer(long sequence, List<Message> events) {
+        skipTrimmed();
+if (sequence == cursor + 1 && mayAdvance()) {
+            send(events);
+        }
+    }
+
+    
+
+    StoreId subscriber() {
+        return subscriber;
+    }
+
+    void acknowledge(Receipt receipt) {
+        if (broken) {
+            return;
+        }
+        if (!receipt.hasMark()) {
+            turnedDown = !unacknowledged.isEmpty();
+            return;
+        }
+        if (receipt.getMark() > outbox.last()) {
+            // Stored, because once new batches have passed the mark no later leader could tell.
+            store.header().stop(subscriber.service());
+            stopForGood();
+            return;
+        }
+        mark = Math.max(mark, receipt.getMark());
+        while (!unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() <= mark) {
+            unacknowledgedBytes -= unacknowledged.removeFirst().bytes();
+            progressMillis = store.elapsedMillis();
+        }
+        // After a change of leader here, the subscriber may be far ahead of the oldest batch that is kept.
+        cursor = Math.max(cursor, Math.min(mark, outbox.committed()));
+        catchUp();
+    }
+
+    void upkeep() {
+        if (turnedDown || (!unacknowledged.isEmpty() && hasGoneAstray())) {
+            router.doubt(subscriber);
+            cursor = settled();
+            unacknowledged.clear();
+            unacknowledgedBytes = 0;
+            turnedDown = false;
+        }
+        catchUp();
+    }
+
+    /** A deposed leader can hear of a batch that it has not made, but it commits nothing. Any other's store has lost data. */
+    private void stopForGood() {
+        broken = true;
+        store
+                .whenConfirmed(() -> LOG.error(
+                        "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
+                                + " a backup. It keeps its new events, which would be dropped as repeats",
+                        subscriber,
+                        store.id()));
+    }
+
+    private boolean hasGoneAstray() {
+        return store.elapsedMillis() - progressMillis > PATIENCE_MILLIS
+                || !router.leadership(subscriber).equals(target);
+    }
+
+    /** Passes the batches that {@link LocalDelivery} has handed on. */
+private void skipTrimmed() {
+cursor = Math.max(cursor, outbox.trimmed());
+}
+
+private void catchUp() {
+skipTrimmed();
+        for (int reads = 0;
+                reads < READS_AT_A_TIME
+                        && mayAdvance()
+                        && (neighbour == null || store.backpressure().hasRoom());
+                reads++) {
+            send(outbox.read(cursor + 1));
+        }
+    }
+
+    private boolean mayAdvance() {
+        return neighbour != null
+                ? cursor < outbox.last()
+                : cursor < outbox.committed() && !turnedDown && !broken && unacknowledgedBytes < CREDIT_BYTES;
+    }
+
+    /** Sends the batch after the cursor, less what the subscriber doesn't react to. */
+    private void send(List<Message> events) {
+        cursor++;
+        List<Message> wanted = wantedAmong(events);
+        if (wanted.isEmpty()) {
+            return;
+        }
+        if (neighbour != null) {
+            neighbour.take(store.number(), cursor, wanted);
+        } else {
+            post(Outbox.batchOf(cursor, wanted));
+        }
+    }
+
+    private List<Message> wantedAmong(List<Message> events) {
+        if (events.size() == 1) {
+            return types.get(events.getFirst().type()) ? events : List.of();
+        }
+        return events.stream().filter(event -> types.get(event.type())).toList();
+    }
+
+    private void post(Batch batch) {
+        Leadership leader = target;
+        if (leader == null || unacknowledged.isEmpty()) {
+            leader = router.leadership(subscriber);
+            target = leader;
+            progressMillis = store.elapsedMillis();
+        }
+        Delivery delivery = Delivery.newBuilder()
+                .setSender(store.id().service())
+                .setPredecessor(
+                        unacknowledged.isEmpty()
+                                ? mark
+                                : unacknowledged.getLast().sequence())
+                .setPredecessorAcknowledged(unacknowledged.isEmpty())
+                .setSenderNumber(store.number())
+                .setBatch(batch)
+                .build();
+        unacknowledged.addLast(new Sent(cursor, delivery.getSerializedSize()));
+        unacknowledgedBytes += delivery.getSerializedSize();
+        router.send(leader.node(), subscriber, SagaMessage.newBuilder().setDelivery(delivery));
+    }
+}

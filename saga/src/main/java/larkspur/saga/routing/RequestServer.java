@@ -1,0 +1,173 @@
+package larkspur.saga.routing;
+
+import larkspur.saga.flow.Admission;
+import java.util.HashMap;
+import java.util.Map;
+import larkspur.saga.transactions.OpenTransaction;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Surroundings;
+import io.micrometer.core.instrument.Timer;
+import com.google.protobuf.MessageLite;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
+import larkspur.platform.ReadRate;
+import larkspur.replication.StoreId;
+import larkspur.rules.Answerer;
+import larkspur.saga.v1.Question;
+import larkspur.saga.v1.Response.Trouble;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves requests on the stores that this node leads. Every reply, a refusal too, waits until what it rests on has committed
+ * and a majority has confirmed that this node still led after the request came. A deposed leader stays silent.
+ */
+public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
+
+    /** An allowance for the question, the watch and the timer of a request that waits for a change. */
+    private static final int WAIT_BYTES = 768;
+
+    private final Loop loop;
+    private final MemoryBudget budget;
+    private final ReadRate rate;
+    /** Those with a large reply that is not confirmed, oldest first. A deposed store never calls back, so they are looked at. */
+    private final Queue<Visit> holding = new ArrayDeque<>();
+
+    private final Answerer<Q, R> service;
+    private final Function<StoreId, @Nullable ServiceStore> stores;
+    private final Admission admission;
+    private final Map<ServiceStore, ForwardedWrites> forwarded = new HashMap<>();
+private int waitingCount;
+
+    public RequestServer(Surroundings world, Answerer<Q, R> service, Function<StoreId, @Nullable ServiceStore> stores, Admission admission) {
+        this.loop = world.loop();
+        this.budget = world.budget();
+        this.rate = new ReadRate(loop);
+        this.service = service;
+        this.stores = stores;
+        this.admission = admission;
+    }
+
+    void serve(StoreId id, Q request, long waitNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
+        while (!holding.isEmpty() && holding.element().isOver()) {
+            holding.remove().release();
+        }
+        ServiceStore store = stores.apply(id);
+        if (store == null) {
+            onTrouble.accept(Trouble.NOT_LEADER);
+        } else if (!admits(store, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+            onTrouble.accept(Trouble.OVERLOADED);
+        } else {
+            // Even a read may write, and its reply would wait for the same commits anyway.
+            store.backpressureOn(request)
+                    .whenRoom(new Visit(store, request, loop.nanoTime() + waitNanos, onReply, onTrouble));
+        }
+    }
+
+    /** Whether this term has had the question before. From now on it has. */
+    boolean isRepeat(StoreId id, Question question) {
+        ServiceStore store = stores.apply(id);
+if (store != null && !forwarded.containsKey(store)) {
+forwarded.keySet().removeIf(earlier -> !earlier.isCurrent());
+}
+return store != null && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
+    }
+
+    private boolean admits(ServiceStore store, Q request) {
+        if (!service.isSheddable(request)) {
+            return true;
+        }
+        boolean room = !store.backpressureOn(request).isBackedUp() && admission.hasRoom();
+        if (room) {
+            admission.take();
+        }
+        return room;
+    }
+
+    private final class Visit implements Runnable {
+        private final ServiceStore store;
+        private final Q request;
+        private final long waitUntilNanos;
+        private final Consumer<R> onReply;
+        private final Consumer<Trouble> onTrouble;
+        private final String reader;
+        private Loop.@Nullable Timer timer;
+        private int heldBytes;
+
+        Visit(ServiceStore store, Q request, long waitUntilNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
+            this.store = store;
+            this.request = request;
+            this.reader = service.readerOf(request);
+            this.waitUntilNanos = waitUntilNanos;
+            this.onReply = onReply;
+            this.onTrouble = onTrouble;
+        }
+
+        @Override
+        public void run() {
+            if (timer != null) {
+                timer.cancel();
+                waitingCount--;
+                release();
+            }
+            if (!store.isCurrent()) {
+                return;
+            }
+            if (!reader.isEmpty() && !rate.allows(reader)) {
+                onTrouble.accept(Trouble.OVERLOADED);
+            } else if (store.attempt(this::answer) != null) {
+                onTrouble.accept(Trouble.FAILED);
+            }
+        }
+
+        private void answer(OpenTransaction tx) {
+            R reply = service.answer(tx, request);
+            long waitNanos = tx.awaited().isEmpty() ? 0 : waitUntilNanos - loop.nanoTime();
+            if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(reply.getSerializedSize()))) {
+                onTrouble.accept(Trouble.OVERLOADED);
+            } else if (waitNanos > 0) {
+                waitingCount++;
+                timer = loop.schedule(
+                        Duration.ofNanos(waitNanos), store.watchers().watch(tx.awaited(), this)::fire);
+            } else {
+                // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
+                store.whenConfirmed(() -> {
+                    release();
+                    onReply.accept(reply);
+                });
+            }
+        }
+
+        private boolean holdWait() {
+            heldBytes = budget.tryHoldForLong(reader, WAIT_BYTES) ? WAIT_BYTES : 0;
+            return heldBytes > 0;
+        }
+
+        /** Small replies are bounded by the requests for them, which were charged where they came in. */
+        private boolean holdReply(int bytes) {
+            if (bytes <= ReadRate.SMALL_BYTES) {
+                return true;
+            }
+            if (!rate.charge(reader, bytes) || !budget.tryHold(reader, bytes)) {
+                return false;
+            }
+            heldBytes = bytes;
+            return holding.add(this);
+        }
+
+        boolean isOver() {
+            return heldBytes == 0 || !store.isCurrent();
+        }
+
+        void release() {
+            if (heldBytes > 0) {
+                budget.release(reader, heldBytes);
+                heldBytes = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package larkspur.saga.transactions;
+
+import java.util.function.BiConsumer;
+import com.google.protobuf.ByteString;
+/** Planted bugs, with which operators and tests rehearse poison. Each method may throw as a rule would. */
+public interface Drill {
+    Drill NONE = new Drill() {};
+
+    /** A service is about to handle an event. */
+    default void onEvent(String service, ByteString subject) {}
+
+    /** Any rule of a service reads its state of a subject. */
+    default void onRead(String service, ByteString subject) {}
+
+    /** This drill, with one more bug. */
+    default Drill andOnEvent(BiConsumer<String, ByteString> bug) {
+        Drill first = this;
+        return new Drill() {
+            @Override
+            public void onEvent(String service, ByteString subject) {
+                first.onEvent(service, subject);
+                bug.accept(service, subject);
+            }
+
+            @Override
+            public void onRead(String service, ByteString subject) {
+                first.onRead(service, subject);
+            }
+        };
+    }
+}

@@ -1,0 +1,142 @@
+package larkspur.saga.transactions;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import larkspur.platform.Loop;
+import larkspur.saga.v1.OutboxBounds;
+import larkspur.saga.v1.StoreHeader;
+import larkspur.rules.Rows;
+import larkspur.rules.Table;
+
+/**
+ * The runtime's numbers for one store: its clock, the outbox's bounds, the inbox's marks and the last task's number. They share
+ * a row, which joins each entry that changes any of them.
+ *
+ * <p>The clock tells how long the store has had a leader. Back-off, budgets and the expiry of keys run on it, so no node's time
+ * of day can hurry or stop them. Each leader carries on from the last reading that was committed.
+ */
+public final class Header {
+    private static final Table<StoreHeader> HEADER = new Table<>('H', StoreHeader.getDefaultInstance());
+
+    /** A store of format 3 is one of this format whose slots have all been spilled. */
+    private static final int OLDEST_FORMAT = 3;
+
+    private static final int FORMAT = 4;
+
+    private final Loop loop;
+    private final Rows rows;
+    private final Runnable requestSeal;
+    private final long startNanos;
+    private final long startMillis;
+    private final int incarnation;
+    private final long reconcileUpTo;
+    private final long[] marks = new long[TableByte.MOST_SERVICES];
+    private final List<String> stopped;
+    private long savedMillis;
+    private long lastBatch;
+    private long trimmed;
+    private long lastTask;
+    private boolean changed;
+
+    Header(Loop loop, Rows rows, boolean coldStart, Runnable requestSeal) {
+        StoreHeader stored = HEADER.get(rows, ByteString.EMPTY);
+        if (stored != null && (stored.getFormat() < OLDEST_FORMAT || stored.getFormat() > FORMAT)) {
+            throw new IllegalStateException("a store has format " + stored.getFormat() + ", and this version reads only " + OLDEST_FORMAT + " to " + FORMAT);
+        }
+        StoreHeader row = stored == null ? StoreHeader.getDefaultInstance() : stored;
+        this.loop = loop;
+        this.rows = rows;
+        this.requestSeal = requestSeal;
+        this.startNanos = loop.nanoTime();
+        this.startMillis = row.getElapsedMillis();
+        this.savedMillis = startMillis;
+        this.lastBatch = row.getOutbox().getLast();
+        this.trimmed = row.getOutbox().getTrimmed();
+        this.stopped = new ArrayList<>(row.getOutbox().getStoppedList());
+        this.lastTask = row.getLastTask();
+        // A store that has never counted its incarnations may have had cold starts that nobody noticed.
+        boolean reborn = coldStart || row.getIncarnation() == 0;
+        this.incarnation = row.getIncarnation() + (reborn ? 1 : 0);
+        this.reconcileUpTo = reborn ? lastBatch : row.getOutbox().getReconcileUpTo();
+        Arrays.setAll(marks, sender -> sender < row.getInboxMarksCount() ? row.getInboxMarks(sender) : 0);
+        change();
+    }
+
+    public long elapsedMillis() { return startMillis + (loop.nanoTime() - startNanos) / 1_000_000; }
+
+    public int incarnation() { return incarnation; }
+
+    /** The last batch of the earlier incarnations. */
+    public long reconcileUpTo() { return reconcileUpTo; }
+
+    /** The outbox holds the batches after {@link #trimmed}, up to this one. */
+    public long lastBatch() { return lastBatch; }
+
+    public long nextBatch() {
+        change();
+        return ++lastBatch;
+    }
+
+    public long trimmed() { return trimmed; }
+
+    public void trimTo(long batch) {
+        change();
+        trimmed = batch;
+    }
+
+    /** Whether the subscriber has taken batches that this store has since lost. */
+    public boolean isStopped(String subscriber) { return stopped.contains(subscriber); }
+
+    public void stop(String subscriber) {
+        change();
+        stopped.add(subscriber);
+    }
+
+    /** The last batch that the inbox took from a sender. */
+    public long markOf(int sender) { return marks[sender]; }
+
+    public void mark(int sender, long batch) {
+        change();
+        marks[sender] = batch;
+    }
+
+    public long nextTask() {
+        change();
+        return ++lastTask;
+    }
+
+    public void saveClockAfter(Duration age) {
+        if (!changed && elapsedMillis() - savedMillis >= age.toMillis()) {
+            change();
+        }
+    }
+
+    void seal() {
+        if (!changed) {
+            return;
+        }
+        changed = false;
+        savedMillis = elapsedMillis();
+        StoreHeader.Builder row = StoreHeader.newBuilder()
+                .setFormat(FORMAT)
+                .setElapsedMillis(savedMillis)
+                .setOutbox(OutboxBounds.newBuilder().setTrimmed(trimmed).setLast(lastBatch).addAllStopped(stopped).setReconcileUpTo(reconcileUpTo))
+                .setLastTask(lastTask)
+                .setIncarnation(incarnation);
+        for (long mark : marks) {
+            row.addInboxMarks(mark);
+        }
+        HEADER.put(rows, ByteString.EMPTY, row.build());
+    }
+
+    /** What has changed commits with whatever else is written before the next seal. */
+    private void change() {
+        if (!changed) {
+            changed = true;
+            requestSeal.run();
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package larkspur.saga.transactions;
+
+import larkspur.saga.flow.Backpressure;
+import java.util.function.Consumer;
+import java.time.Duration;
+import com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+import larkspur.saga.flow.Share;
+import larkspur.replication.StoreId;
+import larkspur.rules.Call;
+import larkspur.rules.Message;
+import larkspur.rules.v1.Envelope;
+import larkspur.rules.Rows;
+import larkspur.rules.Service;
+
+/**
+ * One service's store during one term of leadership, and the way to run its rules on it. All that it keeps in memory can be read
+ * again from the group, and dies with the term.
+ */
+public final class ServiceStore {
+    /** Ten periods of upkeep, and far more than a busy loop runs late. */
+    private static final Duration STALL = Duration.ofSeconds(1);
+
+    /** Where a transaction's events and calls go, once its rule has returned. */
+    public interface Outputs {
+        void publish(Message event);
+
+        void redeliver(Envelope event);
+
+        /** Throws if the service can't make such a call. */
+        void check(Call call);
+
+        void call(Slot subject, Call call);
+
+        void lookUp(Slot subject, long token);
+    }
+
+    private final Surroundings world;
+    private final StoreId id;
+    private final GroupStore group;
+    private final Service service;
+    private final int number;
+    private final Share share;
+    private final Outputs outputs;
+    private final StoreRows rows;
+    private final Header header;
+    private final Watchers watchers;
+    private final Failures failures;
+    private long awakeMillis;
+    private long stalledMillis = -1;
+
+    public ServiceStore(Surroundings world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
+        this.world = world;
+        this.id = id;
+        this.group = group;
+        this.service = service;
+        this.number = service.number();
+        this.share = share;
+        this.outputs = outputs;
+        this.rows = new StoreRows(group.store(), number, group::requestSeal, group.scratch());
+        this.header = new Header(world.loop(), rows, group.store().isColdStart(), group::requestSeal);
+        this.failures = new Failures(world.loop(), id);
+        this.watchers = new Watchers(world.ticker());
+        this.awakeMillis = elapsedMillis();
+        service.layout().ifPresent(layout -> group.slots().admit(number, layout, rows));
+    }
+
+    /** Runs a rule as one transaction. Returns null, or what it threw, in which case nothing has changed. */
+    public @Nullable RuntimeException attempt(Consumer<OpenTransaction> rule) {
+        OpenTransaction transaction = new OpenTransaction(this);
+        try {
+            rule.accept(transaction);
+        } catch (RuntimeException e) {
+            failures.note(e);
+            return e;
+        }
+        group.apply(transaction);
+        return null;
+    }
+
+    /** Writes the cells and the header into the entry that holds the rest of their transactions. */
+    public void seal() {
+        rows.seal();
+        header.seal();
+    }
+
+    public void requestSeal() {
+        group.requestSeal();
+    }
+
+    /** See {@link larkspur.replication.Store#whenCommitted}. */
+    public void whenCommitted(Runnable task) {
+        group.store().whenCommitted(task);
+    }
+
+    /** See {@link larkspur.replication.Store#whenConfirmed}. */
+    public void whenConfirmed(Runnable task) {
+        group.store().whenConfirmed(task);
+    }
+
+    /** Called several times a second, unless the node stands still. */
+    public void noteAwake() {
+        noteStall();
+        awakeMillis = elapsedMillis();
+    }
+
+    /** Whether this node has stood still, as a frozen one does, at some time after this reading of the store's clock. */
+    public boolean hasStalledSince(long millis) {
+        noteStall();
+        return stalledMillis > millis;
+    }
+
+    private void noteStall() {
+        if (elapsedMillis() - awakeMillis > STALL.toMillis()) {
+            stalledMillis = awakeMillis + STALL.toMillis();
+        }
+    }
+
+    public boolean isCurrent() { return group.isCurrent(); }
+
+    public long elapsedMillis() { return header.elapsedMillis(); }
+
+    public Backpressure backpressure() { return group.backpressure(); }
+
+    public Backpressure backpressureOn(MessageLite request) {
+        return request.getSerializedSize() <= Share.ORDINARY_BYTES ? group.onSmallRequests() : backpressure();
+    }
+
+    public Surroundings world() { return world; }
+
+    public StoreId id() { return id; }
+
+    public Service service() { return service; }
+
+    /** The service's. */
+    public int number() { return number; }
+
+    public Share share() { return share; }
+
+    public Header header() { return header; }
+
+    public Rows rows() { return rows; }
+
+    public Slots slots() { return group.slots(); }
+
+    public Watchers watchers() { return watchers; }
+
+    Outputs outputs() { return outputs; }
+}

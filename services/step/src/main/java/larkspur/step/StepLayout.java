@@ -1,0 +1,112 @@
+package larkspur.step;
+
+import java.util.function.BiConsumer;
+import larkspur.events.CallFormat;
+import larkspur.rules.CallKey;
+import larkspur.events.CallRequest;
+import org.jspecify.annotations.Nullable;
+import larkspur.events.Operation;
+import larkspur.events.OrderRef;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
+import larkspur.rules.Rows;
+import larkspur.step.v1.StepRow;
+import larkspur.rules.Subject;
+import larkspur.rules.Table;
+import larkspur.rules.Call;
+import larkspur.rules.Layout;
+import larkspur.step.v1.StepRow.Phase;
+
+/** A step's state as a record and as a row. */
+record StepLayout(Operation forward) implements Layout<StepState> {
+    private static final Table<StepRow> ROWS = new Table<>('s', StepRow.getDefaultInstance());
+    private static final CallFormat CALLS = CallFormat.ORDERS;
+
+    @Override
+    public StepState copy(StepState state) {
+        return state;
+    }
+
+    @Override
+    public void write(StepState state, RecordWriter record) {
+        record.number(state.phase().getNumber());
+        writeIfAny(state.made(), CallKey::write, record);
+        writeIfAny(state.request(), CallRequest::write, record);
+        writeIfAny(state.parked(), CALLS::write, record);
+        writeIfAny(state.refused(), CALLS::write, record);
+        record.number(state.endedInReplay());
+        record.number(state.tries().forward()).number(state.tries().undo()).number(state.tries().capture());
+        record.number(state.incarnation());
+    }
+
+    @Override
+    public StepState read(RecordReader record) {
+        return new StepState(
+                Phase.forNumber(record.count()),
+                record.flag() ? CallKey.read(record) : null,
+                record.flag() ? CallRequest.read(record) : null,
+                record.flag() ? CALLS.read(record) : null,
+                record.flag() ? CALLS.read(record) : null,
+                record.count(),
+                new StepState.Tries(record.count(), record.count(), record.count()),
+                record.count());
+    }
+
+    @Override
+    public @Nullable StepState load(Rows rows, Subject subject) {
+        StepRow row = ROWS.get(rows, subject.key());
+        if (row == null) {
+            return null;
+        }
+        return new StepState(
+                row.getPhase(),
+                row.getKey().isEmpty() ? null : new CallKey(0, row.getKey()),
+                row.getRequest().isEmpty() ? null : CallFormat.loadRequest(subject, row.getRequest()),
+                row.hasCall() ? CALLS.load(subject, row.getCall()) : null,
+                row.hasRefused() ? CALLS.load(subject, row.getRefused()).withDoubt(row.getRefusedInDoubt()) : null,
+                row.getEndedInReplay(),
+                row.getTriesCount() == 0 ? StepState.Tries.NONE : new StepState.Tries(row.getTries(0), row.getTries(1), row.getTriesCount() > 2 ? row.getTries(2) : 0),
+                row.getIncarnation());
+    }
+
+    @Override
+    public void store(Rows rows, Subject subject, @Nullable StepState state, boolean loaded) {
+        if (state == null) {
+            if (loaded) {
+                ROWS.delete(rows, subject.key());
+            }
+        } else if (loaded) {
+            ROWS.put(rows, subject.key(), rowOf(subject, state));
+        } else {
+            ROWS.insert(rows, subject.key(), rowOf(subject, state));
+        }
+    }
+
+    private StepRow rowOf(Subject subject, StepState state) {
+        StepRow.Builder row = StepRow.newBuilder()
+                .setPhase(state.phase())
+                .setEndedInReplay(state.endedInReplay())
+                .addTries(state.tries().forward()).addTries(state.tries().undo()).addTries(state.tries().capture())
+                .setIncarnation(state.incarnation());
+        if (state.made() instanceof CallKey key) {
+            row.setKey(key.text(new OrderRef(subject.key()).id(), forward));
+        }
+        if (state.request() instanceof CallRequest request) {
+            row.setRequest(CallFormat.storeRequest(subject, forward, request));
+        }
+        if (state.parked() instanceof Call call) {
+            row.setCall(CALLS.store(subject, call));
+        }
+        if (state.refused() instanceof Call call) {
+            row.setRefused(CALLS.store(subject, call)).setRefusedInDoubt(call.inDoubt());
+        }
+        return row.build();
+    }
+
+    private static <T> void writeIfAny(@Nullable T value, BiConsumer<T, RecordWriter> writer, RecordWriter record) {
+        record.flag(value != null);
+        if (value != null) {
+            writer.accept(value, record);
+        }
+    }
+}
