@@ -14,7 +14,7 @@ public interface Disk {
     /** Opens a file, and makes it and its folders if they are missing. */
     File open(String path);
 
-    /** Moves a file or folder in one step, to a name that is free. */
+    /** Moves a file or folder in one step, to a name that is free, and makes its folders if they are missing. */
     void rename(String from, String to);
 
     /** Deletes a file, or a folder and all it holds, if it is there. A crash may leave part of a folder. */

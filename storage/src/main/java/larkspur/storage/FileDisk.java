@@ -68,7 +68,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
     @Override
     public void rename(String from, String to) {
-        move(root.resolve(from), root.resolve(to));
+        move(root.resolve(from), locate(to));
     }
 
     private static void move(Path source, Path target) {

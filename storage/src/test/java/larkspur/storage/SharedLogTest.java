@@ -160,11 +160,12 @@ class SharedLogTest {
 
     @Test
     void growsIntoSparesAndThenRecycles() {
-        append("a", 1);
         log.close();
-        assertThat(prepareSpares()).isEqualTo(KEPT_SEGMENTS - 1);
+        disk.delete(Segment.FOLDER);
+        assertThat(prepareSpares()).isEqualTo(KEPT_SEGMENTS);
         assertThat(prepareSpares()).isZero();
         restart();
+        append("a", 1);
         for (int round = 0; round < 10; round++) {
             append("a", 8);
             log.group("a").checkpointed(log.group("a").lastIndex());
