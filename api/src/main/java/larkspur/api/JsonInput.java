@@ -1,41 +1,52 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.TokenStreamContext;
-import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.core.exc.UnexpectedEndOfInputException;
 
-/** Reads a body strictly, value by value. What it refuses, it refuses by the field's path, such as {@code lines[1].sku}. */
+/**
+ * Reads a body strictly, value by value. What it refuses, it refuses by the field's path, such as {@code lines[1].sku}.
+ *
+ * <p>The caller always says what must come next, so this only has to recognize that. Whatever else it meets, {@link JsonFaults}
+ * names. journal/request-path.md has what this gains over a general parser.
+ */
 final class JsonInput {
     /** The largest whole number that every JSON reader holds exactly. */
     static final long MAX_SAFE_INTEGER = (1L << 53) - 1;
 
     private static final int MAX_TEXT_CHARACTERS = 255;
-    private static final Pattern ADVICE_TO_PROGRAMMERS = Pattern.compile("(: enable `|\\? \\(not recognized as).*");
-    /** The parser would repeat the word, which may be a payment token. */
-    private static final Pattern BARE_WORD =
-            Pattern.compile("^Unrecognized token '.*?'(?=: was expecting)", Pattern.DOTALL);
+    /** Any number of this many digits fits a long. */
+    private static final int MAX_DIGITS = 18;
 
-    private static final Pattern NO_NEXT_FIELD = Pattern.compile("Unexpected character \\('}'.*to start property name");
-    private static final Pattern NO_NEXT_ENTRY =
-            Pattern.compile("Unexpected character \\(']'.*expected a (valid )?value");
-
-    private static final String BYTE_ORDER_MARK = "\uFEFF";
+    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+    private static final byte[] NULL = "null".getBytes(UTF_8);
     private static final char REPLACEMENT_CHARACTER = '\uFFFD';
+    private static final int DELETE = 0x7f;
+    private static final int END_OF_BODY = -1;
 
     /** The fields of an object, the required ones first. */
-    record Shape(List<String> names, int required) {
+    static final class Shape {
+        private final List<String> names;
+        private final int required;
+        private final byte[][] quotedNames;
+
+        private Shape(List<String> names, int required) {
+            this.names = names;
+            this.required = required;
+            this.quotedNames = names.stream()
+                    .map(name -> ('"' + name + '"').getBytes(UTF_8))
+                    .toArray(byte[][]::new);
+        }
+
         static Shape requiring(String... names) {
             return new Shape(List.of(names), names.length);
         }
@@ -43,18 +54,25 @@ final class JsonInput {
         Shape allowing(String... optional) {
             return new Shape(Stream.concat(names.stream(), Stream.of(optional)).toList(), required);
         }
+
+        List<String> names() {
+            return names;
+        }
     }
 
-    private final JsonParser parser;
+    private final byte[] body;
+    private final int start;
+    private int at;
+    /** How many names, values and closing brackets have been begun, which is how a parser counts tokens. */
+    private int token;
 
-    /** Decodes first, because Jackson would guess at other encodings and let some bad UTF-8 through. */
     JsonInput(byte[] body) {
-        String text = new String(body, UTF_8);
-        if (text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        if (new String(body, UTF_8).indexOf(REPLACEMENT_CHARACTER) >= 0) {
             checkUtf8(body);
         }
-        parser = Json.FACTORY.createParser(
-                ObjectReadContext.empty(), text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+        this.body = body;
+        skip(BYTE_ORDER_MARK);
+        this.start = at;
     }
 
     private static void checkUtf8(byte[] body) {
@@ -68,67 +86,44 @@ final class JsonInput {
 
     /** Reads the whole body as one object. */
     void document(Shape shape, Consumer<String> field) {
-        try (parser) {
-            if (parser.nextToken() == null) {
-                throw Problem.invalid("body", "is empty, and must be a JSON object");
-            }
-            object(shape, field);
-            if (parser.nextToken() != null) {
-                throw Problem.invalid("body", "goes on after its JSON object");
-            }
-        } catch (UnexpectedEndOfInputException e) {
-            throw Problem.invalid("body", "ends in the middle of its JSON");
-        } catch (JacksonException e) {
-            throw malformed(e);
+        token++;
+        object(shape, field);
+        if (peek() != END_OF_BODY) {
+            throw faults().syntaxError();
         }
-    }
-
-    private Problem malformed(JacksonException e) {
-        String cause = ADVICE_TO_PROGRAMMERS.matcher(e.getOriginalMessage()).replaceFirst("");
-        TokenStreamContext context = parser.streamReadContext();
-        if (cause.startsWith("Non-standard token") && !context.inRoot()) {
-            return Problem.invalid(path(context), "is NaN or infinite, which JSON doesn't allow");
-        }
-        if ((context.inArray() ? NO_NEXT_ENTRY : NO_NEXT_FIELD).matcher(cause).lookingAt()) {
-            cause = "A comma must not follow the last entry";
-        }
-        cause = BARE_WORD.matcher(cause).replaceFirst("A word without quotes");
-        TokenStreamLocation at = e.getLocation();
-        String where = at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-        return Problem.invalid("body", "is not valid JSON" + where + ": " + Problem.echo(cause));
     }
 
     /** Calls {@code field} to read each value. An optional field that is null counts as absent. */
     void object(Shape shape, Consumer<String> field) {
-        expect(JsonToken.START_OBJECT, "an object");
+        open('{', "an object");
         int seen = 0;
-        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            int index = shape.names().indexOf(name);
+        while (hasEntry('}', seen == 0)) {
+            int index = name(shape, seen);
             if (index < 0) {
-                throw invalid("is not a known field; here they are " + String.join(", ", shape.names()));
+                throw invalid("is not a known field; here they are " + String.join(", ", shape.names));
             }
             if ((seen & (1 << index)) != 0) {
                 throw invalid("is given twice");
             }
             seen |= 1 << index;
-            if (parser.nextToken() != JsonToken.VALUE_NULL || index < shape.required()) {
-                field.accept(name);
+            punctuation(':');
+            token++;
+            if (index < shape.required || peek() != 'n' || !skip(NULL)) {
+                field.accept(shape.names.get(index));
             }
         }
         int firstMissing = Integer.numberOfTrailingZeros(~seen);
-        if (firstMissing < shape.required()) {
-            throw Problem.invalid(
-                    join(path(parser.streamReadContext()), shape.names().get(firstMissing)), "is missing");
+        if (firstMissing < shape.required) {
+            throw faults().missing(token, shape.names.get(firstMissing));
         }
     }
 
     void array(int maxSize, Runnable element) {
-        expect(JsonToken.START_ARRAY, "an array");
+        open('[', "an array");
         int size = 0;
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
+        while (hasEntry(']', size == 0)) {
             if (++size > maxSize) {
-                TokenStreamContext array = contextOfValue();
-                throw Problem.invalid(path(array.getParent()), "must have at most " + maxSize + " entries");
+                throw faults().tooManyEntries(token, maxSize);
             }
             element.run();
         }
@@ -139,16 +134,25 @@ final class JsonInput {
 
     /** A fraction is refused even if it is zero: a price of 20.00 was hardly meant as 20 cents. */
     long integer(long min, long max) {
-        if (parser.currentToken() == JsonToken.VALUE_NUMBER_FLOAT) {
+        boolean negative = peek() == '-';
+        at += negative ? 1 : 0;
+        int first = at;
+        long value = 0;
+        for (; current() >= '0' && current() <= '9'; at++) {
+            value = 10 * value + (current() - '0');
+        }
+        int digits = at - first;
+        if (digits == 0 || (digits > 1 && body[first] == '0')) {
+            throw faults().wrongType(token, "a whole number");
+        }
+        if (current() == '.' || current() == 'e' || current() == 'E') {
             throw invalid("must be a whole number, without a point or exponent");
         }
-        expect(JsonToken.VALUE_NUMBER_INT, "a whole number");
-        if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
-                || parser.getLongValue() < min
-                || parser.getLongValue() > max) {
+        value = negative ? -value : value;
+        if (digits > MAX_DIGITS || value < min || value > max) {
             throw invalid("must be from " + min + " to " + max);
         }
-        return parser.getLongValue();
+        return value;
     }
 
     String text() {
@@ -161,14 +165,29 @@ final class JsonInput {
 
     /** A value that the API gave out, of any length. Its reader checks it. */
     String opaque() {
-        expect(JsonToken.VALUE_STRING, "a string");
-        return parser.getString();
+        open('"', "a string");
+        return restOfString();
     }
 
     /** Empty if it is blank, as a form sends a field that was left out. */
     String textOrEmpty() {
-        expect(JsonToken.VALUE_STRING, "a string");
-        String text = parser.getString();
+        open('"', "a string");
+        int first = at;
+        int end = endOfPrintableAscii(first);
+        // Most texts are of this kind, which no check below could refuse.
+        if (end < body.length && body[end] == '"' && body[first] != ' ' && end - first <= MAX_TEXT_CHARACTERS) {
+            at = end + 1;
+            return new String(body, first, end - first, ISO_8859_1);
+        }
+        return checked(restOfString());
+    }
+
+    /** A refusal of the value that is being read. */
+    Problem invalid(String cause) {
+        return faults().invalid(token, cause);
+    }
+
+    private String checked(String text) {
         int characters = 0;
         boolean blank = true;
         for (int i = 0; i < text.length(); characters++) {
@@ -188,41 +207,106 @@ final class JsonInput {
         return blank ? "" : text;
     }
 
-    /** A refusal of the value that is being read. */
-    Problem invalid(String cause) {
-        String path = path(contextOfValue());
-        return Problem.invalid(path.isEmpty() ? "body" : path, cause);
+    /** Returns the name's index in the shape, or -1. Fields mostly come in the shape's order, so the search starts there. */
+    private int name(Shape shape, int seen) {
+        if (peek() != '"') {
+            throw faults().syntaxError();
+        }
+        for (int i = Integer.numberOfTrailingZeros(~seen); i < shape.quotedNames.length; i++) {
+            if (skip(shape.quotedNames[i])) {
+                return i;
+            }
+        }
+        at++;
+        return shape.names.indexOf(restOfString());
     }
 
-    private void expect(JsonToken token, String wanted) {
-        JsonToken found = parser.currentToken();
-        if (found != token) {
-            throw invalid("must be " + wanted + ", not " + describe(found));
+    /** Stops at an escape too. The bytes of other characters are negative. */
+    private int endOfPrintableAscii(int from) {
+        int end = from;
+        while (end < body.length && body[end] >= ' ' && body[end] != '"' && body[end] != '\\' && body[end] != DELETE) {
+            end++;
+        }
+        return end;
+    }
+
+    /** Reads on from just after an opening quote. */
+    private String restOfString() {
+        int first = at;
+        boolean escaped = false;
+        for (; current() != '"'; at++) {
+            if (current() < ' ') {
+                throw faults().syntaxError();
+            }
+            if (current() == '\\') {
+                escaped = true;
+                at++;
+            }
+        }
+        at++;
+        return escaped ? unescape(first - 1, at) : new String(body, first, at - 1 - first, UTF_8);
+    }
+
+    private String unescape(int from, int to) {
+        try (JsonParser parser =
+                Json.FACTORY.createParser(ObjectReadContext.empty(), new String(body, from, to - from, UTF_8))) {
+            parser.nextToken();
+            return parser.getString();
+        } catch (JacksonException e) {
+            throw faults().syntaxError();
         }
     }
 
-    private String describe(JsonToken token) {
-        if (token.isStructStart()) {
-            return token == JsonToken.START_ARRAY ? "an array" : "an object";
+    private void open(char first, String wanted) {
+        if (peek() != first) {
+            throw faults().wrongType(token, wanted);
         }
-        return token.isNumeric() ? "a number" : token == JsonToken.VALUE_STRING ? "a string" : parser.getString();
+        at++;
     }
 
-    /** At the start of an object or array the parser is already inside it. */
-    private TokenStreamContext contextOfValue() {
-        TokenStreamContext context = parser.streamReadContext();
-        return parser.currentToken().isStructStart() ? context.getParent() : context;
-    }
-
-    private static String path(TokenStreamContext context) {
-        if (context.inRoot()) {
-            return "";
+    /** Moves to the next entry of an object or array, or past its end. */
+    private boolean hasEntry(char closing, boolean first) {
+        token++;
+        if (peek() == closing) {
+            at++;
+            return false;
         }
-        String parent = path(context.getParent());
-        return context.inArray() ? parent + "[" + context.getCurrentIndex() + "]" : join(parent, context.currentName());
+        if (!first) {
+            punctuation(',');
+        }
+        return true;
     }
 
-    private static String join(String parent, String name) {
-        return parent.isEmpty() ? name : parent + "." + name;
+    private void punctuation(char wanted) {
+        if (peek() != wanted) {
+            throw faults().syntaxError();
+        }
+        at++;
+    }
+
+    /** Moves past the bytes if they come next. */
+    private boolean skip(byte[] wanted) {
+        int end = at + wanted.length;
+        boolean found = end <= body.length && Arrays.equals(body, at, end, wanted, 0, wanted.length);
+        at = found ? end : at;
+        return found;
+    }
+
+    /** Moves past white space. */
+    private int peek() {
+        int next = current();
+        while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
+            at++;
+            next = current();
+        }
+        return next;
+    }
+
+    private int current() {
+        return at < body.length ? body[at] & 0xff : END_OF_BODY;
+    }
+
+    private JsonFaults faults() {
+        return new JsonFaults(new String(body, start, body.length - start, UTF_8));
     }
 }

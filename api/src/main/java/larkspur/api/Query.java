@@ -68,7 +68,7 @@ final class Query {
         return at < 0 ? end : at;
     }
 
-    private static boolean isEncoded(String text) {
+    static boolean isEncoded(String text) {
         return text.indexOf('%') >= 0 || text.indexOf('+') >= 0;
     }
 

@@ -23,19 +23,11 @@ final class Segments {
         while (length > 0 && path.charAt(length - 1) == '/') {
             length--;
         }
-        boolean encoded = false;
-        for (int i = 0; i < length; i++) {
-            char c = path.charAt(i);
-            // The three characters of interest all come before the digits, so most take one comparison.
-            if (c < '0') {
-                encoded |= c == '%' || c == '+';
-                if (c == '/') {
-                    endSegment(i);
-                }
-            }
+        for (int at = path.indexOf('/'); at >= 0 && at < length; at = path.indexOf('/', at + 1)) {
+            endSegment(at);
         }
         endSegment(length);
-        text = encoded ? decode(path) : path;
+        text = Query.isEncoded(path) ? decode(path) : path;
     }
 
     private void endSegment(int at) {
