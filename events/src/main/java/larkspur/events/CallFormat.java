@@ -1,16 +1,16 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
-import larkspur.rules.Bytes;
-import larkspur.rules.CallKey;
 import java.util.List;
 import java.util.Locale;
 import larkspur.events.v1.ProviderRequest;
+import larkspur.rules.Bytes;
+import larkspur.rules.Call;
+import larkspur.rules.CallKey;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
-import larkspur.rules.v1.StoredCall;
 import larkspur.rules.Subject;
-import larkspur.rules.Call;
+import larkspur.rules.v1.StoredCall;
 
 /** How an order's calls are kept. A stored forward call holds the basket, so that it needs no other row when its turn comes. */
 public enum CallFormat implements Call.Format {
@@ -24,12 +24,22 @@ public enum CallFormat implements Call.Format {
         record.number(Operation.of(call).ordinal());
         CallRequest.in(call).write(record);
         call.key().write(record);
-        record.number(call.replay()).flag(call.inDoubt()).number(call.incarnation()).number(call.deadline());
+        record.number(call.replay())
+                .flag(call.inDoubt())
+                .number(call.incarnation())
+                .number(call.deadline());
     }
 
     @Override
     public Call read(RecordReader record) {
-        return new Call(OPERATIONS.get(record.count()), CallRequest.read(record), CallKey.read(record), record.count(), record.flag(), record.count(), record.number());
+        return new Call(
+                OPERATIONS.get(record.count()),
+                CallRequest.read(record),
+                CallKey.read(record),
+                record.count(),
+                record.flag(),
+                record.count(),
+                record.number());
     }
 
     @Override
@@ -56,7 +66,9 @@ public enum CallFormat implements Call.Format {
         return new Call(
                 Operation.valueOf(stored.getOperation().toUpperCase(Locale.ROOT)),
                 loadRequest(subject, stored.getRequest()),
-                stored.getKey().isEmpty() ? CallKey.after(stored.getTries()) : new CallKey(stored.getTries(), stored.getKey()),
+                stored.getKey().isEmpty()
+                        ? CallKey.after(stored.getTries())
+                        : new CallKey(stored.getTries(), stored.getKey()),
                 stored.getReplay(),
                 stored.getInDoubt(),
                 stored.getIncarnation(),
@@ -82,6 +94,12 @@ public enum CallFormat implements Call.Format {
     public static CallRequest loadRequest(Subject subject, ByteString bytes) {
         ProviderRequest stored = Bytes.decode(ProviderRequest.parser(), bytes);
         subject.learn(stored.getBasket(), "");
-        return new CallRequest(stored.getAmount(), stored.getCurrency(), stored.getPaymentToken(), stored.hasBasket() ? null : new CallKey(0, stored.getOf()), stored.getHoldExpiresAt(), stored.getRenewedIn());
+        return new CallRequest(
+                stored.getAmount(),
+                stored.getCurrency(),
+                stored.getPaymentToken(),
+                stored.hasBasket() ? null : new CallKey(0, stored.getOf()),
+                stored.getHoldExpiresAt(),
+                stored.getRenewedIn());
     }
 }

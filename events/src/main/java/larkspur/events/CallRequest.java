@@ -1,10 +1,10 @@
 package larkspur.events;
 
+import larkspur.rules.Call;
 import larkspur.rules.CallKey;
-import org.jspecify.annotations.Nullable;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
-import larkspur.rules.Call;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a call says besides the order's name and basket. Each operation sends the fields that docs/providers.md lists.
@@ -13,7 +13,13 @@ import larkspur.rules.Call;
  * @param holdExpiresAt when the hold expires on which goods are reserved or booked, or 0 for never. It is not sent
  * @param renewedIn if this authorization replaces an earlier one, the store's incarnation in which that was asked for
  */
-public record CallRequest(long amount, String currency, String paymentToken, @Nullable CallKey of, long holdExpiresAt, int renewedIn) implements Call.Request {
+public record CallRequest(
+        long amount,
+        String currency,
+        String paymentToken,
+        @Nullable CallKey of,
+        long holdExpiresAt,
+        int renewedIn) implements Call.Request {
     public static CallRequest in(Call call) {
         return (CallRequest) call.request();
     }
@@ -31,7 +37,13 @@ public record CallRequest(long amount, String currency, String paymentToken, @Nu
     }
 
     public static CallRequest read(RecordReader record) {
-        return new CallRequest(record.number(), record.text(), record.text(), record.flag() ? CallKey.read(record) : null, record.number(), record.count());
+        return new CallRequest(
+                record.number(),
+                record.text(),
+                record.text(),
+                record.flag() ? CallKey.read(record) : null,
+                record.number(),
+                record.count());
     }
 
     public CallRequest aimedAt(CallKey key) {

@@ -1,36 +1,36 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
-import larkspur.rules.Bytes;
-import larkspur.rules.v1.Envelope;
 import java.util.OptionalLong;
-import larkspur.rules.v1.OutageClock;
-import larkspur.events.v1.Reason;
-import larkspur.events.v1.Step;
-import larkspur.rules.Subject;
-import larkspur.rules.UnreadableException;
-import larkspur.events.OrderEvent.Replayed.Scope;
-import larkspur.events.v1.Event;
-import larkspur.events.v1.Parked;
-import larkspur.events.OrderEvent.OrderPlaced;
-import larkspur.events.OrderEvent.OrderConfirmed;
-import larkspur.events.OrderEvent.OrderCancelled;
-import larkspur.events.OrderEvent.Replayed;
-import larkspur.events.OrderEvent.PaymentAuthorized;
-import larkspur.events.OrderEvent.PaymentDeclined;
-import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.FoundCalledOff;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
-import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OutOfStock;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderEvent.Replayed.Scope;
 import larkspur.events.OrderEvent.ShipmentBooked;
-import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
-import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
-import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.v1.Event;
+import larkspur.events.v1.Parked;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.rules.Bytes;
+import larkspur.rules.Subject;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.OutageClock;
 
 /** An event as it is stored or sent to another group. Those that start a step then carry the basket. */
 final class EventFormat {
@@ -40,25 +40,46 @@ final class EventFormat {
         Event.Builder out = Event.newBuilder();
         // Asking for a field's builder is what selects the kind.
         var _ = switch (event) {
-            case OrderPlaced(long total, String currency, String token) -> out.getOrderPlacedBuilder().setBasket(basket).setTotal(total).setCurrency(currency).setPaymentToken(token);
-            case OrderConfirmed(long total, String currency) -> out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
+            case OrderPlaced(long total, String currency, String token) ->
+                out.getOrderPlacedBuilder()
+                        .setBasket(basket)
+                        .setTotal(total)
+                        .setCurrency(currency)
+                        .setPaymentToken(token);
+            case OrderConfirmed(long total, String currency) ->
+                out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
             case OrderCancelled _ -> out.getOrderCancelledBuilder();
             case Replayed replayed -> encode(replayed, out);
-            case PaymentAuthorized(long expiresAt) -> out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
+            case PaymentAuthorized(long expiresAt) ->
+                out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
             case PaymentDeclined _ -> out.getPaymentDeclinedBuilder();
             case PaymentCaptured _ -> out.getPaymentCapturedBuilder();
             case HoldReleased _ -> out.getHoldReleasedBuilder();
             case HoldRenewed(long expiresAt) -> out.getHoldRenewedBuilder().setHoldExpiresAt(expiresAt);
-            case StockReserved(long expiresAt) -> out.getStockReservedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
+            case StockReserved(long expiresAt) ->
+                out.getStockReservedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
             case OutOfStock _ -> out.getOutOfStockBuilder();
-            case ShipmentBooked(String tracking) -> out.getShipmentBookedBuilder().setTrackingNumber(tracking);
+            case ShipmentBooked(String tracking) ->
+                out.getShipmentBookedBuilder().setTrackingNumber(tracking);
             case Undeliverable _ -> out.getUndeliverableBuilder();
             case ShipmentCancelled _ -> out.getShipmentCancelledBuilder();
-            case StepDelayed(Step step, long failing, long next) -> out.getStepDelayedBuilder().setStep(step).setFailingMillis(failing).setNextAttemptAt(next);
-            case StepParked(Step step, Reason reason, String error, boolean clean) -> out.getStepParkedBuilder().setStep(step).setReason(reason).setError(error).setClean(clean);
-            case FollowUpParked(Step step, Reason reason, String error) -> out.getFollowUpParkedBuilder().setStep(step).setReason(reason).setError(error);
-            case FoundCalledOff(boolean declined) -> out.getFoundCalledOffBuilder().setDeclined(declined);
-            case OutageTicked(Step step, OutageClock clock) -> out.getOutageTickedBuilder().setStep(step).setClock(clock);
+            case StepDelayed(Step step, long failing, long next) ->
+                out.getStepDelayedBuilder()
+                        .setStep(step)
+                        .setFailingMillis(failing)
+                        .setNextAttemptAt(next);
+            case StepParked(Step step, Reason reason, String error, boolean clean) ->
+                out.getStepParkedBuilder()
+                        .setStep(step)
+                        .setReason(reason)
+                        .setError(error)
+                        .setClean(clean);
+            case FollowUpParked(Step step, Reason reason, String error) ->
+                out.getFollowUpParkedBuilder().setStep(step).setReason(reason).setError(error);
+            case FoundCalledOff(boolean declined) ->
+                out.getFoundCalledOffBuilder().setDeclined(declined);
+            case OutageTicked(Step step, OutageClock clock) ->
+                out.getOutageTickedBuilder().setStep(step).setClock(clock);
         };
         return out.build();
     }
@@ -71,7 +92,9 @@ final class EventFormat {
             case DONE, UNRECOGNIZED -> throw new IllegalArgumentException("intake sends itself no events");
         };
         replayed.holdExpiresAt().ifPresent(fields::setHoldExpiresAt);
-        return fields.setResume(replayed.resumes()).setRenewHold(replayed.scope() == Scope.RENEW_HOLD).setDismiss(replayed.scope() == Scope.DISMISS);
+        return fields.setResume(replayed.resumes())
+                .setRenewHold(replayed.scope() == Scope.RENEW_HOLD)
+                .setDismiss(replayed.scope() == Scope.DISMISS);
     }
 
     static OrderEvent decode(Envelope envelope, Subject subject) {
@@ -84,13 +107,21 @@ final class EventFormat {
         subject.learn(in.getStockReserved().getBasket(), "");
         Parked parked = in.hasStepParked() ? in.getStepParked() : in.getFollowUpParked();
         return switch (in.getKindCase()) {
-            case ORDER_PLACED -> new OrderPlaced(in.getOrderPlaced().getTotal(), in.getOrderPlaced().getCurrency(), in.getOrderPlaced().getPaymentToken());
-            case ORDER_CONFIRMED -> new OrderConfirmed(in.getOrderConfirmed().getTotal(), in.getOrderConfirmed().getCurrency());
+            case ORDER_PLACED ->
+                new OrderPlaced(
+                        in.getOrderPlaced().getTotal(),
+                        in.getOrderPlaced().getCurrency(),
+                        in.getOrderPlaced().getPaymentToken());
+            case ORDER_CONFIRMED ->
+                new OrderConfirmed(
+                        in.getOrderConfirmed().getTotal(),
+                        in.getOrderConfirmed().getCurrency());
             case ORDER_CANCELLED -> new OrderCancelled();
             case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed());
             case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed());
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed());
-            case PAYMENT_AUTHORIZED -> new PaymentAuthorized(in.getPaymentAuthorized().getHoldExpiresAt());
+            case PAYMENT_AUTHORIZED ->
+                new PaymentAuthorized(in.getPaymentAuthorized().getHoldExpiresAt());
             case PAYMENT_DECLINED -> new PaymentDeclined();
             case PAYMENT_CAPTURED -> new PaymentCaptured();
             case HOLD_RELEASED -> new HoldReleased();
@@ -100,11 +131,18 @@ final class EventFormat {
             case SHIPMENT_BOOKED -> new ShipmentBooked(in.getShipmentBooked().getTrackingNumber());
             case UNDELIVERABLE -> new Undeliverable();
             case SHIPMENT_CANCELLED -> new ShipmentCancelled();
-            case STEP_DELAYED -> new StepDelayed(in.getStepDelayed().getStep(), in.getStepDelayed().getFailingMillis(), in.getStepDelayed().getNextAttemptAt());
-            case STEP_PARKED -> new StepParked(parked.getStep(), parked.getReason(), parked.getError(), parked.getClean());
+            case STEP_DELAYED ->
+                new StepDelayed(
+                        in.getStepDelayed().getStep(),
+                        in.getStepDelayed().getFailingMillis(),
+                        in.getStepDelayed().getNextAttemptAt());
+            case STEP_PARKED ->
+                new StepParked(parked.getStep(), parked.getReason(), parked.getError(), parked.getClean());
             case FOLLOW_UP_PARKED -> new FollowUpParked(parked.getStep(), parked.getReason(), parked.getError());
             case FOUND_CALLED_OFF -> new FoundCalledOff(in.getFoundCalledOff().getDeclined());
-            case OUTAGE_TICKED -> new OutageTicked(in.getOutageTicked().getStep(), in.getOutageTicked().getClock());
+            case OUTAGE_TICKED ->
+                new OutageTicked(
+                        in.getOutageTicked().getStep(), in.getOutageTicked().getClock());
             case KIND_NOT_SET -> throw new UnreadableException("an envelope holds no event");
         };
     }
@@ -112,6 +150,9 @@ final class EventFormat {
     private static Replayed replayed(Step step, larkspur.events.v1.Replayed in) {
         Scope resuming = in.getRenewHold() ? Scope.RENEW_HOLD : Scope.RESUME;
         Scope other = in.getDismiss() ? Scope.DISMISS : Scope.FOLLOW_UPS;
-        return new Replayed(step, in.getResume() ? resuming : other, in.hasHoldExpiresAt() ? OptionalLong.of(in.getHoldExpiresAt()) : OptionalLong.empty());
+        return new Replayed(
+                step,
+                in.getResume() ? resuming : other,
+                in.hasHoldExpiresAt() ? OptionalLong.of(in.getHoldExpiresAt()) : OptionalLong.empty());
     }
 }

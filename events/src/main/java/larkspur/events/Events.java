@@ -1,52 +1,52 @@
 package larkspur.events;
 
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.Map;
-import larkspur.rules.Message;
 import java.util.Objects;
 import java.util.Set;
-import larkspur.events.v1.Event.KindCase;
-import larkspur.events.OrderEvent.OrderPlaced;
-import larkspur.events.OrderEvent.OrderConfirmed;
-import larkspur.events.OrderEvent.OrderCancelled;
-import larkspur.events.OrderEvent.PaymentAuthorized;
-import larkspur.events.OrderEvent.PaymentDeclined;
-import larkspur.events.OrderEvent.PaymentCaptured;
+import java.util.stream.Collectors;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.FoundCalledOff;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
-import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OutOfStock;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.ShipmentBooked;
-import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.OrderEvent.ShipmentCancelled;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
-import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
-import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.v1.Event.KindCase;
+import larkspur.rules.Message;
 
 /** The events' types, which are the numbers of their fields in the stored form. */
 public final class Events {
     private static final Map<Class<? extends OrderEvent>, KindCase> KINDS = Map.ofEntries(
-Map.entry(OrderPlaced.class, KindCase.ORDER_PLACED),
-Map.entry(OrderConfirmed.class, KindCase.ORDER_CONFIRMED),
-Map.entry(OrderCancelled.class, KindCase.ORDER_CANCELLED),
-Map.entry(PaymentAuthorized.class, KindCase.PAYMENT_AUTHORIZED),
-Map.entry(PaymentDeclined.class, KindCase.PAYMENT_DECLINED),
-Map.entry(PaymentCaptured.class, KindCase.PAYMENT_CAPTURED),
-Map.entry(HoldReleased.class, KindCase.HOLD_RELEASED),
-Map.entry(HoldRenewed.class, KindCase.HOLD_RENEWED),
-Map.entry(StockReserved.class, KindCase.STOCK_RESERVED),
-Map.entry(OutOfStock.class, KindCase.OUT_OF_STOCK),
-Map.entry(ShipmentBooked.class, KindCase.SHIPMENT_BOOKED),
-Map.entry(Undeliverable.class, KindCase.UNDELIVERABLE),
-Map.entry(ShipmentCancelled.class, KindCase.SHIPMENT_CANCELLED),
-Map.entry(StepDelayed.class, KindCase.STEP_DELAYED),
-Map.entry(StepParked.class, KindCase.STEP_PARKED),
-Map.entry(FollowUpParked.class, KindCase.FOLLOW_UP_PARKED),
-Map.entry(FoundCalledOff.class, KindCase.FOUND_CALLED_OFF),
-Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
+            Map.entry(OrderPlaced.class, KindCase.ORDER_PLACED),
+            Map.entry(OrderConfirmed.class, KindCase.ORDER_CONFIRMED),
+            Map.entry(OrderCancelled.class, KindCase.ORDER_CANCELLED),
+            Map.entry(PaymentAuthorized.class, KindCase.PAYMENT_AUTHORIZED),
+            Map.entry(PaymentDeclined.class, KindCase.PAYMENT_DECLINED),
+            Map.entry(PaymentCaptured.class, KindCase.PAYMENT_CAPTURED),
+            Map.entry(HoldReleased.class, KindCase.HOLD_RELEASED),
+            Map.entry(HoldRenewed.class, KindCase.HOLD_RENEWED),
+            Map.entry(StockReserved.class, KindCase.STOCK_RESERVED),
+            Map.entry(OutOfStock.class, KindCase.OUT_OF_STOCK),
+            Map.entry(ShipmentBooked.class, KindCase.SHIPMENT_BOOKED),
+            Map.entry(Undeliverable.class, KindCase.UNDELIVERABLE),
+            Map.entry(ShipmentCancelled.class, KindCase.SHIPMENT_CANCELLED),
+            Map.entry(StepDelayed.class, KindCase.STEP_DELAYED),
+            Map.entry(StepParked.class, KindCase.STEP_PARKED),
+            Map.entry(FollowUpParked.class, KindCase.FOLLOW_UP_PARKED),
+            Map.entry(FoundCalledOff.class, KindCase.FOUND_CALLED_OFF),
+            Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 
     private Events() {}
 
@@ -61,6 +61,8 @@ Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 
     /** Throws {@link UnreadableException} if it came in an envelope and can't be decoded. */
     public static OrderEvent open(Message message) {
-        return message.payload() instanceof OrderEvent event ? event : EventFormat.decode(message.envelope(), message.subject());
+        return message.payload() instanceof OrderEvent event
+                ? event
+                : EventFormat.decode(message.envelope(), message.subject());
     }
 }

@@ -1,9 +1,9 @@
 package larkspur.events;
 
-import larkspur.events.Operation.Result;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import larkspur.events.Operation.Result;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
 
@@ -17,8 +17,8 @@ public record Ledger(List<Verdict> verdicts) {
     /** What a step does to the world, in the providers' words. */
     public enum Effect {
         HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
-RESERVATION(Operation.RESERVE, Result.RESERVED, Operation.RELEASE, Result.RELEASED),
-BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
+        RESERVATION(Operation.RESERVE, Result.RESERVED, Operation.RELEASE, Result.RELEASED),
+        BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
 
         public final Operation operation;
         public final Operation undo;
@@ -56,8 +56,7 @@ BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
 
     /** The undo of the latest call that made this effect. */
     public Optional<Verdict> undone(Effect effect) {
-        return latest(verdict -> effect.made.isIn(verdict)
-                        || effect.undone.isIn(verdict))
+        return latest(verdict -> effect.made.isIn(verdict) || effect.undone.isIn(verdict))
                 .filter(verdict -> effect.undone.isIn(verdict));
     }
 

@@ -2,9 +2,9 @@ package larkspur.events;
 
 import java.util.List;
 import java.util.Locale;
+import larkspur.rules.Call;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
-import larkspur.rules.Call;
 
 /** What the providers do for an order. Stored by position: add new ones last. */
 public enum Operation implements Call.Operation {
@@ -18,7 +18,18 @@ public enum Operation implements Call.Operation {
 
     /** A provider's yes or no. */
     public enum Result {
-        AUTHORIZED, DECLINED, CAPTURED, NO_HOLD, VOIDED, ALREADY_CAPTURED, RESERVED, OUT_OF_STOCK, RELEASED, BOOKED, UNDELIVERABLE, UNBOOKED,
+        AUTHORIZED,
+        DECLINED,
+        CAPTURED,
+        NO_HOLD,
+        VOIDED,
+        ALREADY_CAPTURED,
+        RESERVED,
+        OUT_OF_STOCK,
+        RELEASED,
+        BOOKED,
+        UNDELIVERABLE,
+        UNBOOKED,
         /** An undo found nothing to undo. */
         NOTHING;
 

@@ -1,12 +1,13 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
-import larkspur.rules.Message;
 import java.util.OptionalLong;
-import larkspur.rules.v1.OutageClock;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.rules.Message;
 import larkspur.rules.Subject;
+import larkspur.rules.v1.OutageClock;
+
 /**
  * What the services tell each other about an order. The order's name and basket go with each event's {@link Subject}. Times are
  * milliseconds since 1970, and an expiry of 0 means never.

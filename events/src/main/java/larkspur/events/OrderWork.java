@@ -3,6 +3,7 @@ package larkspur.events;
 import larkspur.rules.Message;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
+
 /**
  * A transaction about one order, and the replay that its work belongs to.
  *

@@ -84,22 +84,22 @@ public final class PackedBasket {
     }
 
     /** The currency alone, for which nothing else need be copied. */
-public static String currency(ByteString encoded) {
-CodedInputStream in = encoded.newCodedInput();
-try {
-for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
-if (tag == CURRENCY) {
-return in.readString();
-}
-in.skipField(tag);
-}
-} catch (IOException e) {
-throw unreadable(e);
-}
-return "";
-}
+    public static String currency(ByteString encoded) {
+        CodedInputStream in = encoded.newCodedInput();
+        try {
+            for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+                if (tag == CURRENCY) {
+                    return in.readString();
+                }
+                in.skipField(tag);
+            }
+        } catch (IOException e) {
+            throw unreadable(e);
+        }
+        return "";
+    }
 
-/** The sum of the lines, for which nothing need be copied or kept. */
+    /** The sum of the lines, for which nothing need be copied or kept. */
     public static long total(ByteString encoded) {
         CodedInputStream in = encoded.newCodedInput();
         long total = 0;

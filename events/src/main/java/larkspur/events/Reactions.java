@@ -1,18 +1,17 @@
 package larkspur.events;
 
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.List;
-import larkspur.rules.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Set;
-import larkspur.events.v1.Step;
-import larkspur.rules.Transaction;
-import larkspur.events.v1.Event;
 import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.v1.Step;
+import larkspur.rules.Message;
+import larkspur.rules.Transaction;
+import org.jspecify.annotations.Nullable;
 
 /** A service's part of the choreography: what it does on each event that it reacts to. */
 public final class Reactions {
@@ -35,11 +34,15 @@ public final class Reactions {
     }
 
     public Set<Integer> types() {
-        return IntStream.range(0, handlers.size()).filter(type -> handlers.get(type) != null).boxed().collect(Collectors.toUnmodifiableSet());
+        return IntStream.range(0, handlers.size())
+                .filter(type -> handlers.get(type) != null)
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     public void handle(Transaction tx, Message message) {
         OrderEvent event = Events.open(message);
-        Objects.requireNonNull(handlers.get(message.type()), "no reaction to this event").accept(OrderWork.on(tx, message), event);
+        Objects.requireNonNull(handlers.get(message.type()), "no reaction to this event")
+                .accept(OrderWork.on(tx, message), event);
     }
 }

@@ -1,10 +1,7 @@
 package larkspur.events;
 
-import com.google.protobuf.Descriptors.FieldDescriptor;
-import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Reason;
-import larkspur.events.v1.Replayed;
 import larkspur.events.v1.Step;
 
 /** What goes with each step. */
@@ -30,12 +27,6 @@ public final class Steps {
             case DONE, UNRECOGNIZED -> throw new IllegalArgumentException("intake sends itself no events");
         };
     }
-
-    
-
-    
-
-    
 
     /** Why an order waits when the step's provider doesn't answer. */
     public static Reason unavailable(Step step) {

@@ -1,8 +1,5 @@
 package larkspur.node;
 
-import larkspur.events.OrderRef;
-import larkspur.events.Steps;
-import larkspur.events.v1.Step;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +8,9 @@ import larkspur.archive.Archive;
 import larkspur.directory.Directory;
 import larkspur.directory.Resident;
 import larkspur.directory.v1.Seat;
+import larkspur.events.OrderRef;
+import larkspur.events.Steps;
+import larkspur.events.v1.Step;
 import larkspur.feed.Feed;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
@@ -20,15 +20,14 @@ import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
 import larkspur.providers.HttpProvider;
 import larkspur.replication.Stores;
-import larkspur.rules.Caller;
 import larkspur.saga.Participant;
+import larkspur.saga.Saga;
 import larkspur.saga.calls.LedgerSource;
 import larkspur.saga.calls.Provider;
-import larkspur.saga.routing.Requests;
-import larkspur.saga.Saga;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.gate.Gate;
+import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
 import larkspur.stock.Stock;
@@ -93,13 +92,18 @@ public record Node(
         LedgerSource paymentLedger = new LedgerSource(paymentProvider, paymentGate);
         List<Participant> participants = List.of(
                 Participant.of(intake).consulting(paymentLedger, new LedgerSource(warehouse, warehouseGate)),
-                Participant.calling(new StepService(new Payment()), paymentProvider, paymentGate, settings.retryBudget()),
+                Participant.calling(
+                        new StepService(new Payment()), paymentProvider, paymentGate, settings.retryBudget()),
                 Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget())
                         .consulting(paymentLedger),
                 Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget())
                         .consulting(paymentLedger));
 
-        Saga saga = new Saga(own.poisonCustomer().map(customer -> poisoned(world, customer)).orElse(world), stores, placement, participants);
+        Saga saga = new Saga(
+                own.poisonCustomer().map(customer -> poisoned(world, customer)).orElse(world),
+                stores,
+                placement,
+                participants);
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
@@ -116,12 +120,13 @@ public record Node(
         return new Node(cluster, directory, archive, stores, requests);
     }
 
-/** Lets operators rehearse poison: payment throws on one customer's events. */
-private static Surroundings poisoned(Surroundings world, String customer) {
-return world.with(world.drill().andOnEvent((service, order) -> {
-if (service.equals(Steps.service(Step.PAYMENT)) && new OrderRef(order).customer().equals(customer)) {
-throw new IllegalStateException("a drill: this node was started with --drill-poison-customer");
-}
-}));
-}
+    /** Lets operators rehearse poison: payment throws on one customer's events. */
+    private static Surroundings poisoned(Surroundings world, String customer) {
+        return world.with(world.drill().andOnEvent((service, order) -> {
+            if (service.equals(Steps.service(Step.PAYMENT))
+                    && new OrderRef(order).customer().equals(customer)) {
+                throw new IllegalStateException("a drill: this node was started with --drill-poison-customer");
+            }
+        }));
+    }
 }

@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import larkspur.saga.transactions.Drill;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import larkspur.pages.Pages;
 import larkspur.platform.MemoryBudget;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
+import larkspur.saga.transactions.Drill;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.transport.ClientLimits;
 import larkspur.transport.Http2Client;
@@ -117,7 +117,8 @@ final class NodeProcess {
                         network,
                         InstantSource.system(),
                         random,
-                        new MemoryBudget(Runtime.getRuntime().maxMemory()), Drill.NONE),
+                        new MemoryBudget(Runtime.getRuntime().maxMemory()),
+                        Drill.NONE),
                 stores,
                 folder.disk(),
                 clients(loop, security.providers(), settings.cluster().paymentUrls()),

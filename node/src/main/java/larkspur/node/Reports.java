@@ -12,8 +12,8 @@ import larkspur.api.v1.NodeReport;
 import larkspur.node.v1.NodeMessage;
 import larkspur.platform.Network.Topic;
 import larkspur.replication.Stores;
-import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.gate.Gate;
+import larkspur.saga.transactions.Surroundings;
 
 /** Describes this node to operators, and asks other nodes to describe themselves. */
 final class Reports {

@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import larkspur.rules.Subject;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import larkspur.events.v1.Event.KindCase;
-import larkspur.events.v1.ProviderRequest;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
@@ -22,7 +20,7 @@ import larkspur.intake.v1.Status;
 import larkspur.node.RulesBench.Place;
 import larkspur.node.RulesBench.Sent;
 import larkspur.rules.Call;
-import larkspur.rules.Bytes;
+import larkspur.rules.Subject;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
@@ -157,26 +155,35 @@ class ChoreographyTest {
             step.caller().onOutage(step, clock);
         }
 
-        private void end(Place step, Sent sent) { Subject order = sent.subject(); Call call = sent.call();
+        private void end(Place step, Sent sent) {
+            Subject order = sent.subject();
+            Call call = sent.call();
             boolean forward = call.operation().equals(step.caller().forwardOperation());
             if (call.deadline() != 0 && call.deadline() <= bench.wallMillis) {
                 step.caller().onExpired(step, order, call);
             } else if (troubled && forward && chance(0.15)) {
                 step.caller()
-                        .onDelayed(step, order, call, Duration.ofMillis(bench.random.nextInt(9000)), Duration.ofSeconds(1));
+                        .onDelayed(
+                                step,
+                                order,
+                                call,
+                                Duration.ofMillis(bench.random.nextInt(9000)),
+                                Duration.ofSeconds(1));
                 step.calls.add(sent);
             } else if (troubled && forward && chance(0.35)) {
                 boolean inDoubt = call.inDoubt() || chance(0.6);
                 if (inDoubt && chance(0.5)) {
                     execute(sent);
                 }
-                step.caller()
-                        .onAbandoned(step, order, call.withDoubt(inDoubt), "down");
+                step.caller().onAbandoned(step, order, call.withDoubt(inDoubt), "down");
             } else if (troubled && !call.inDoubt() && chance(0.08)) {
                 step.caller().onInvalid(step, order, call, "400");
             } else {
                 step.caller()
-                        .onVerdict(step, order, call,
+                        .onVerdict(
+                                step,
+                                order,
+                                call,
                                 Verdict.newBuilder()
                                         .setResult(execute(sent))
                                         .setExpiresAt(expiries.getOrDefault(sent.key(), 0L))
@@ -185,8 +192,7 @@ class ChoreographyTest {
         }
 
         private String execute(Sent call) {
-            String of =
-                    call.of();
+            String of = call.of();
             String result = verdicts.get(call.key());
             if (result == null) {
                 result = switch (call.operation()) {
@@ -215,8 +221,7 @@ class ChoreographyTest {
                 return no;
             }
             if (holdsExpire && yes.equals("authorized")) {
-                expiries.put(
-                        call.key(), bench.wallMillis + Duration.ofHours(2).toMillis());
+                expiries.put(call.key(), bench.wallMillis + Duration.ofHours(2).toMillis());
             } else if (holdsExpire) {
                 assertThat(live.keySet())
                         .as("a hold that has not expired")

@@ -17,7 +17,6 @@ import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
-import larkspur.node.RulesBench.Sent;
 import larkspur.intake.FeedMode;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Action;
@@ -38,6 +37,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
+import larkspur.node.RulesBench.Sent;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
@@ -129,7 +129,8 @@ class IntakeTest {
         bench.deliverAll();
         for (String result : results) {
             Verdict verdict = Verdict.newBuilder().setResult(result).build();
-            Sent sent = step.calls.getFirst(); assertThatThrownBy(() -> step.caller().onVerdict(step, sent.subject(), sent.call(), verdict))
+            Sent sent = step.calls.getFirst();
+            assertThatThrownBy(() -> step.caller().onVerdict(step, sent.subject(), sent.call(), verdict))
                     .isInstanceOf(UnreadableException.class);
         }
     }

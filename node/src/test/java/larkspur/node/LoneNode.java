@@ -1,7 +1,5 @@
 package larkspur.node;
 
-import java.util.stream.Stream;
-import larkspur.saga.transactions.Slots;
 import com.google.protobuf.ByteString;
 import java.net.URI;
 import java.nio.file.Path;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Keys;
 import larkspur.directory.Directory;
@@ -25,6 +24,7 @@ import larkspur.replication.Store;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
+import larkspur.saga.transactions.Slots;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.transactions.TableByte;
 import larkspur.testkit.SimulatedCluster;
@@ -45,9 +45,9 @@ final class LoneNode {
     private static final List<String> SERVICES = List.of("payment", "stock", "shipping", "intake");
 
     /** Stands for the service in the rows of slots, whose tables are written as R for records and S for bodies. */
-private static final String SLOTS = "slots";
+    private static final String SLOTS = "slots";
 
-private static final HexFormat HEX = HexFormat.of();
+    private static final HexFormat HEX = HexFormat.of();
 
     private final Simulation simulation = new Simulation(1);
     private Store led;
@@ -99,7 +99,8 @@ private static final HexFormat HEX = HexFormat.of();
 
     List<String> rows() {
         List<String> rows = new ArrayList<>();
-        for (String service : Stream.concat(SERVICES.stream(), Stream.of(SLOTS)).toList()) { for (char table : (service.equals(SLOTS) ? "RS" : TableByte.TABLES).toCharArray()) {
+        for (String service : Stream.concat(SERVICES.stream(), Stream.of(SLOTS)).toList()) {
+            for (char table : (service.equals(SLOTS) ? "RS" : TableByte.TABLES).toCharArray()) {
                 ByteString name = firstByte(service, table);
                 led.scan(
                         name,
@@ -161,7 +162,10 @@ private static final HexFormat HEX = HexFormat.of();
                 cluster);
     }
 
-    private static ByteString firstByte(String service, char table) { if (service.equals(SLOTS)) { return Bytes.ofByte(table == 'R' ? Slots.RECORDS : Slots.BODIES); }
+    private static ByteString firstByte(String service, char table) {
+        if (service.equals(SLOTS)) {
+            return Bytes.ofByte(table == 'R' ? Slots.RECORDS : Slots.BODIES);
+        }
         return Bytes.ofByte(TableByte.of(SERVICES.indexOf(service), table));
     }
 

@@ -2,13 +2,8 @@ package larkspur.node;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import larkspur.events.Operation;
-import larkspur.payment.Payment;
 import larkspur.rules.v1.Verdict;
-import larkspur.shipping.Shipping;
-import larkspur.step.StepRules;
-import larkspur.stock.Stock;
 import org.junit.jupiter.api.Test;
 
 class ProviderTextTest {
@@ -17,7 +12,8 @@ class ProviderTextTest {
     void anUnknownResultIsNotQuoted() {
         Verdict verdict =
                 Verdict.newBuilder().setResult("no such card: tok_123").build();
-        for (Operation operation : Operation.values()) { assertThatThrownBy(() -> operation.resultIn(verdict))
+        for (Operation operation : Operation.values()) {
+            assertThatThrownBy(() -> operation.resultIn(verdict))
                     .hasMessageContaining(operation.word())
                     .hasMessageNotContaining("tok_123");
         }

@@ -1,13 +1,5 @@
 package larkspur.node;
 
-import larkspur.rules.CallKey;
-import larkspur.events.CallRequest;
-import java.util.function.Consumer;
-import larkspur.rules.Layout;
-import larkspur.events.OrderRef;
-import larkspur.rules.RecordReader;
-import larkspur.rules.RecordWriter;
-import larkspur.rules.Subject;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
@@ -23,8 +15,12 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import larkspur.events.CallRequest;
+import larkspur.events.Operation;
+import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.intake.FeedMode;
@@ -37,11 +33,15 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.rules.Bytes;
-import larkspur.rules.Caller;
 import larkspur.rules.Call;
-import larkspur.events.Operation;
+import larkspur.rules.CallKey;
+import larkspur.rules.Caller;
+import larkspur.rules.Layout;
 import larkspur.rules.Message;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
 import larkspur.rules.Service;
+import larkspur.rules.Subject;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.UnreadableException;
@@ -67,7 +67,6 @@ final class RulesBench {
     boolean shortOfDisk;
     int shard;
     int incarnation = 1;
-    
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
@@ -133,9 +132,13 @@ final class RulesBench {
     }
 
     record Sent(Subject subject, Call call) {
-        String operation() { return call.operation().word(); }
+        String operation() {
+            return call.operation().word();
+        }
 
-        String key() { return text(call.key(), call.operation()); }
+        String key() {
+            return text(call.key(), call.operation());
+        }
 
         /** The key of the call that it captures or undoes, or "". */
         String of() {
@@ -143,7 +146,9 @@ final class RulesBench {
             return of == null ? "" : text(of, Operation.of(call).forward());
         }
 
-        private String text(CallKey key, Call.Operation operation) { return key.text(new OrderRef(subject.key()).id(), operation); }
+        private String text(CallKey key, Call.Operation operation) {
+            return key.text(new OrderRef(subject.key()).id(), operation);
+        }
     }
 
     /** One service's store, and the transaction on it. Each state and call passes through both of its stored forms. */
@@ -169,9 +174,12 @@ final class RulesBench {
 
         void park(Envelope event) {
             parked.computeIfAbsent(event.getSubject(), _ -> new ArrayList<>()).add(event);
-            service.onParked(this, new Message(subject(event.getSubject()), event), "poison"); }
+            service.onParked(this, new Message(subject(event.getSubject()), event), "poison");
+        }
 
-        void hear(Envelope event) { service.onEvent(this, new Message(subject(event.getSubject()), event)); }
+        void hear(Envelope event) {
+            service.onEvent(this, new Message(subject(event.getSubject()), event));
+        }
 
         /** The provider finds the oldest call invalid. */
         void refuse(String error) {
@@ -191,7 +199,8 @@ final class RulesBench {
 
         void answer(Verdict.Builder verdict) {
             deliverAll();
-            Sent sent = calls.removeFirst(); caller().onVerdict(this, sent.subject(), sent.call(), verdict.build());
+            Sent sent = calls.removeFirst();
+            caller().onVerdict(this, sent.subject(), sent.call(), verdict.build());
             deliverAll();
         }
 
@@ -249,21 +258,30 @@ final class RulesBench {
         }
 
         @Override
-        public Subject subject(ByteString key) { return new Subject(key); }
+        public Subject subject(ByteString key) {
+            return new Subject(key);
+        }
 
         @Override
-        public Subject newSubject(ByteString key) { return new Subject(key); }
+        public Subject newSubject(ByteString key) {
+            return new Subject(key);
+        }
 
         @Override
-        public <S> S get(Layout<S> layout, Subject subject) { return layout.load(this, subject); }
+        public <S> S get(Layout<S> layout, Subject subject) {
+            return layout.load(this, subject);
+        }
 
         @Override
-        public <S> S getIfInSlot(Layout<S> layout, Subject subject) { return null; }
+        public <S> S getIfInSlot(Layout<S> layout, Subject subject) {
+            return null;
+        }
 
         @Override
         public <S> void set(Layout<S> layout, Subject subject, S state) {
             S reread = state == null ? null : layout.read(recordOf(record -> layout.write(state, record)));
-            layout.store(this, subject, reread, rows.containsKey(Bytes.ofByte('s').concat(subject.key())));
+            layout.store(
+                    this, subject, reread, rows.containsKey(Bytes.ofByte('s').concat(subject.key())));
         }
 
         private static RecordReader recordOf(Consumer<RecordWriter> writer) {
@@ -276,7 +294,8 @@ final class RulesBench {
         public void awaitChange(Subject subject) {}
 
         @Override
-        public void publish(Message message) { Envelope event = message.envelope();
+        public void publish(Message message) {
+            Envelope event = message.envelope();
             if (!service.publishes().contains(event.getType())) {
                 throw new AssertionError(service.name() + " doesn't declare event " + event.getType());
             }
@@ -298,7 +317,8 @@ final class RulesBench {
         }
 
         @Override
-        public void lookUp(Subject subject, long token) { lookUps.add(subject);
+        public void lookUp(Subject subject, long token) {
+            lookUps.add(subject);
         }
 
         @Override

@@ -30,8 +30,8 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
-import larkspur.saga.v1.StoredTask;
 import larkspur.rules.v1.StoredCall;
+import larkspur.saga.v1.StoredTask;
 import larkspur.step.v1.StepRow;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -101,7 +101,9 @@ class StoredFormatsTest {
     @ParameterizedTest
     @ValueSource(strings = "0.1.0")
     void aShardOfAnEarlierReleaseIsReadAndSettled(String release) throws IOException {
-        List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows")); rows.forEach(this::recall); settle(rows);
+        List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows"));
+        rows.forEach(this::recall);
+        settle(rows);
     }
 
     @Test
@@ -256,9 +258,12 @@ class StoredFormatsTest {
         Optional<HttpClient.Result> trouble =
                 troubles.computeIfAbsent(order, _ -> nextTrouble).get(operation);
         if (trouble != null) {
- // Every call that is left in doubt turns out to have executed.
- if (!operation.equals("lookup") && trouble.filter(HttpResponse.class::isInstance).isEmpty()) { executed(request.headers().get("idempotency-key")); }
- return trouble.orElse(null);
+            // Every call that is left in doubt turns out to have executed.
+            if (!operation.equals("lookup")
+                    && trouble.filter(HttpResponse.class::isInstance).isEmpty()) {
+                executed(request.headers().get("idempotency-key"));
+            }
+            return trouble.orElse(null);
         }
         if (!operation.equals("lookup")) {
             executed(request.headers().get("idempotency-key"));
@@ -275,7 +280,8 @@ class StoredFormatsTest {
             executed(step.getKey());
             recall(step.getRefused().toBuilder().clearInDoubt().build());
         } else if (parts[1].equals("T")) {
-            recall(Bytes.decode(StoredTask.parser(), ByteString.fromHex(parts[3])).getCall());
+            recall(Bytes.decode(StoredTask.parser(), ByteString.fromHex(parts[3]))
+                    .getCall());
         }
     }
 

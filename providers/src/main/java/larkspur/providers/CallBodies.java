@@ -1,16 +1,14 @@
 package larkspur.providers;
 
-import larkspur.rules.CallKey;
-import larkspur.events.CallRequest;
-import larkspur.rules.Subject;
-import larkspur.events.Operation;
 import java.util.Locale;
+import larkspur.events.CallRequest;
+import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.events.PackedBasket;
 import larkspur.events.PackedBasket.Text;
-import larkspur.events.v1.ProviderRequest;
-import larkspur.rules.Bytes;
 import larkspur.rules.Call;
+import larkspur.rules.CallKey;
+import larkspur.rules.Subject;
 import larkspur.transport.BodyBytes;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -56,38 +54,45 @@ final class CallBodies {
     private final PackedBasket.Sink utf8 = json::writeUTF8String;
 
     byte[] of(Subject order, String id, Call call) {
-Operation operation = Operation.of(call);
-CallRequest request = CallRequest.in(call);
-CallKey of = request.of();
-if (of == null) {
-// All that can fail on a bad row is done before the generator is touched, which would be left in mid-object.
-basket.read(order.body());
-}
-begin(order, id);
-if (of != null) {
-name(Field.OF).writeString(of.text(id, operation.forward()));
-}
-if (!request.currency().isEmpty()) {
-name(Field.AMOUNT).writeNumber(request.amount());
-name(Field.CURRENCY).writeString(request.currency());
-}
-switch (operation) {
-case AUTHORIZE -> card(request);
-case RESERVE -> lines();
-case BOOK -> { lines(); address(); }
-case CAPTURE, VOID, RELEASE, UNBOOK -> {}
-}
-return finish();
-}
+        Operation operation = Operation.of(call);
+        CallRequest request = CallRequest.in(call);
+        CallKey of = request.of();
+        if (of == null) {
+            // All that can fail on a bad row is done before the generator is touched, which would be left in
+            // mid-object.
+            basket.read(order.body());
+        }
+        begin(order, id);
+        if (of != null) {
+            name(Field.OF).writeString(of.text(id, operation.forward()));
+        }
+        if (!request.currency().isEmpty()) {
+            name(Field.AMOUNT).writeNumber(request.amount());
+            name(Field.CURRENCY).writeString(request.currency());
+        }
+        switch (operation) {
+            case AUTHORIZE -> card(request);
+            case RESERVE -> lines();
+            case BOOK -> {
+                lines();
+                address();
+            }
+            case CAPTURE, VOID, RELEASE, UNBOOK -> {}
+        }
+        return finish();
+    }
 
     /** @param close a key, or "" */
-byte[] lookUp(Subject order, String id, String close) {
-begin(order, id);
-if (!close.isEmpty()) { name(Field.CLOSE).writeString(close); }
-return finish();
-}
+    byte[] lookUp(Subject order, String id, String close) {
+        begin(order, id);
+        if (!close.isEmpty()) {
+            name(Field.CLOSE).writeString(close);
+        }
+        return finish();
+    }
 
-    private void begin(Subject order, String id) { String customer = new OrderRef(order.key()).customer();
+    private void begin(Subject order, String id) {
+        String customer = new OrderRef(order.key()).customer();
         json.writeStartObject();
         name(Field.ORDER).writeString(id);
         name(Field.CUSTOMER).writeString(customer);

@@ -1,7 +1,5 @@
 package larkspur.providers;
 
-import org.jspecify.annotations.Nullable;
-import larkspur.rules.Subject;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -11,11 +9,13 @@ import java.util.function.Function;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
 import larkspur.rules.Call;
+import larkspur.rules.Subject;
 import larkspur.saga.calls.Provider;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
 
 /** The payment provider or the warehouse, over the API of docs/providers.md. Whatever is not certain is in doubt. */
 public final class HttpProvider implements Provider {
@@ -38,25 +38,31 @@ public final class HttpProvider implements Provider {
 
     @Override
     public void send(Subject order, Call call, Consumer<Answer> callback) {
-String id = new OrderRef(order.key()).id();
-String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
-Headers headers = traced(order, JSON.with("idempotency-key", call.key().text(id, call.operation())));
-exchange(order, new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)), readVerdict, callback);
-}
+        String id = new OrderRef(order.key()).id();
+        String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
+        Headers headers = traced(order, JSON.with("idempotency-key", call.key().text(id, call.operation())));
+        exchange(order, new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)), readVerdict, callback);
+    }
 
     @Override
     public void close(Subject order, Call call, Consumer<Answer> callback) {
-String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
-lookUp(order, call, answer -> callback.accept(answer instanceof Listed listed ? Verdicts.find(listed.verdicts(), key) : answer));
-}
+        String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
+        lookUp(
+                order,
+                call,
+                answer -> callback.accept(
+                        answer instanceof Listed listed ? Verdicts.find(listed.verdicts(), key) : answer));
+    }
 
     @Override
     public void lookUp(Subject order, @Nullable Call closing, Consumer<Answer> callback) {
-String id = new OrderRef(order.key()).id();
-String close = closing == null ? "" : closing.key().text(id, closing.operation());
-HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(order, JSON), bodies.lookUp(order, id, close));
+        String id = new OrderRef(order.key()).id();
+        String close = closing == null ? "" : closing.key().text(id, closing.operation());
+        HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(order, JSON), bodies.lookUp(order, id, close));
         // A look-up that is turned down as invalid says nothing of the call that it is about.
-        exchange(order, lookup,
+        exchange(
+                order,
+                lookup,
                 Verdicts::list,
                 answer -> callback.accept(answer instanceof Invalid(String error) ? new Refused(error) : answer));
     }
@@ -69,7 +75,8 @@ HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(order, JSON), bodies.
                 result -> callback.accept(result instanceof HttpResponse response && response.status() == 200));
     }
 
-    private void exchange(Subject order, HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+    private void exchange(
+            Subject order, HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
         HttpClient region = regions.get(Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size()));
         // The request itself is not kept for as long as the provider takes.
         String path = request.path();

@@ -1,8 +1,5 @@
 package larkspur.providers;
 
-import larkspur.rules.CallKey;
-import larkspur.events.CallRequest;
-import larkspur.rules.Subject;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +7,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import larkspur.events.CallRequest;
+import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
-import larkspur.events.Operation;
-import larkspur.rules.Call;
 import larkspur.platform.Buckets;
+import larkspur.rules.Call;
+import larkspur.rules.CallKey;
+import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.calls.Provider.Answer;
@@ -54,11 +54,17 @@ class HttpProviderTest {
         Provider provider = answering(new HttpClient.NotSent("down"));
         provider.send(ORDER, AUTHORIZE, answers::add);
         provider.send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(0)), answers::add);
-        provider.send(ORDER, call(Operation.CAPTURE, CallRequest.toPay(0, "USD", "").aimedAt(new CallKey(1, "k0"))), answers::add);
+        provider.send(
+                ORDER,
+                call(Operation.CAPTURE, CallRequest.toPay(0, "USD", "").aimedAt(new CallKey(1, "k0"))),
+                answers::add);
         provider.close(ORDER, AUTHORIZE, answers::add);
 
         assertThat(sent)
-                .map(request -> request.path() + " " + new String(request.body(), UTF_8).replace(REF.id(), "o1").replace('"', '\''))
+                .map(request -> request.path() + " "
+                        + new String(request.body(), UTF_8)
+                                .replace(REF.id(), "o1")
+                                .replace('"', '\''))
                 .containsExactly(
                         "/v1/authorize {'order':'o1','customer':'c1','amount':10,'currency':'USD','payment_token':'tok_1',"
                                 + "'skus':['TEA\\'POT']}",
@@ -180,5 +186,7 @@ class HttpProviderTest {
                 status, "application/json", body.replace('\'', '"').getBytes(UTF_8));
     }
 
-    private static Call call(Operation operation, CallRequest request) { return new Call(operation, request, new CallKey(1, "k1"), 0, false, 1, 0); }
+    private static Call call(Operation operation, CallRequest request) {
+        return new Call(operation, request, new CallKey(1, "k1"), 0, false, 1, 0);
+    }
 }

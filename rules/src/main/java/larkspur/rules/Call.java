@@ -1,6 +1,7 @@
 package larkspur.rules;
 
 import larkspur.rules.v1.StoredCall;
+
 /**
  * One request to a provider, about a subject.
  *
@@ -10,7 +11,14 @@ import larkspur.rules.v1.StoredCall;
  *     one, the subject is looked up before the call is made
  * @param deadline milliseconds since 1970 from which the call must not be made, or 0
  */
-public record Call(Operation operation, Request request, CallKey key, int replay, boolean inDoubt, int incarnation, long deadline) {
+public record Call(
+        Operation operation,
+        Request request,
+        CallKey key,
+        int replay,
+        boolean inDoubt,
+        int incarnation,
+        long deadline) {
     /** Something that a provider does. */
     public interface Operation {
         /** The provider's name for it. */

@@ -3,7 +3,6 @@ package larkspur.rules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
 
@@ -18,7 +17,7 @@ public interface Caller extends Service {
     /** The operations that go first, and are tried until the provider answers. */
     List<? extends Call.Operation> followUpOperations();
 
-Call.Format callFormat();
+    Call.Format callFormat();
 
     /**
      * The call's key is the one that the verdict belongs to.

@@ -1,6 +1,7 @@
 package larkspur.rules;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * How a service keeps its state of a subject. While a call is in flight for the subject, the state is an object in a slot, and
  * each change is logged as a small record. At other times it is a row. Rules see no difference.

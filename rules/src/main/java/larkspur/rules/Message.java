@@ -1,9 +1,10 @@
 package larkspur.rules;
 
 import com.google.protobuf.ByteString;
+import java.util.Objects;
 import larkspur.rules.v1.Envelope;
 import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+
 /**
  * An event on its way to a service. Most go straight to services that share their sender's log, so one is put into an {@link
  * Envelope} only if it is stored or sent.
@@ -45,14 +46,14 @@ public final class Message {
     }
 
     /** The same event, with another object for its subject. */
-public Message about(Subject same) {
-if (same.equals(subject)) {
-return this;
-}
-return payload == null ? new Message(same, envelope()) : new Message(same, replay, reconcile, payload);
-}
+    public Message about(Subject same) {
+        if (same.equals(subject)) {
+            return this;
+        }
+        return payload == null ? new Message(same, envelope()) : new Message(same, replay, reconcile, payload);
+    }
 
-public int type() {
+    public int type() {
         return type;
     }
 

@@ -1,8 +1,9 @@
 package larkspur.rules;
 
-import java.io.IOException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+
 /** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
     private final CodedInputStream in;

@@ -1,9 +1,10 @@
 package larkspur.rules;
 
-import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Arrays;
 
 /** Writes a record's fields one after another, with no names, into a buffer that is used again and again. */
 public final class RecordWriter {

@@ -1,10 +1,8 @@
 package larkspur.rules;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-
-import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
 
 /**
@@ -23,10 +21,10 @@ public interface Service {
 
     Set<Integer> reactsTo();
 
-/** How it keeps its state of a subject, if it has any. */
-default Optional<Layout<?>> layout() {
-return Optional.empty();
-}
+    /** How it keeps its state of a subject, if it has any. */
+    default Optional<Layout<?>> layout() {
+        return Optional.empty();
+    }
 
     /**
      * Handles an event, exactly once. One sender's events come in order, except that one which fails is tried again behind

@@ -1,6 +1,7 @@
 package larkspur.rules;
 
 import com.google.protobuf.ByteString;
+
 /**
  * What events and calls are about, such as an order. Besides its key it has a body and a trace, which never change. They are
  * logged once while the subject is open, however many services and calls use them.

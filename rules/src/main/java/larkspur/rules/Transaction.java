@@ -1,13 +1,12 @@
 package larkspur.rules;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-
 import larkspur.rules.v1.Envelope;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One local transaction on a service's store. Its rows, events and calls commit together with the inbox mark or not at all,
@@ -18,21 +17,21 @@ public interface Transaction extends Rows {
     int shard();
 
     /** The subject with this key. Those that come with an event or an answer need no such look-up. */
-Subject subject(ByteString key);
+    Subject subject(ByteString key);
 
-/** A subject that no service has heard of, so that none need look for its row. */
-Subject newSubject(ByteString key);
+    /** A subject that no service has heard of, so that none need look for its row. */
+    Subject newSubject(ByteString key);
 
-/** This service's state of the subject, or null. It is a copy, and a change counts only once it is {@linkplain #set set}. */
-<S> @Nullable S get(Layout<S> layout, Subject subject);
+    /** This service's state of the subject, or null. It is a copy, and a change counts only once it is {@linkplain #set set}. */
+    <S> @Nullable S get(Layout<S> layout, Subject subject);
 
-/** The same, but null unless the state is in a slot. Then the subject's row, which a scan may have found, is out of date. */
-<S> @Nullable S getIfInSlot(Layout<S> layout, Subject subject);
+    /** The same, but null unless the state is in a slot. Then the subject's row, which a scan may have found, is out of date. */
+    <S> @Nullable S getIfInSlot(Layout<S> layout, Subject subject);
 
-/** Replaces the state that was read, or removes it. The object must not be changed afterwards. */
-<S> void set(Layout<S> layout, Subject subject, @Nullable S state);
+    /** Replaces the state that was read, or removes it. The object must not be changed afterwards. */
+    <S> void set(Layout<S> layout, Subject subject, @Nullable S state);
 
-void publish(Message event);
+    void publish(Message event);
 
     /** Records the intent to call the service's provider. */
     void call(Subject subject, Call call);
@@ -59,9 +58,12 @@ void publish(Message event);
     void redeliver(Envelope event);
 
     /** Holds back the reply to a request that may wait, and asks again when this service's state of the subject is set. */
-void awaitChange(Subject subject);
+    void awaitChange(Subject subject);
 
-/** The same for a row. */ default void awaitChange(Table<?> table, ByteString key) { awaitChange(table, key, _ -> true); }
+    /** The same for a row. */
+    default void awaitChange(Table<?> table, ByteString key) {
+        awaitChange(table, key, _ -> true);
+    }
 
     /** The same, but a new row that fails the test is let pass. It runs at each write for each request, so keep it trivial. */
     <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters);

@@ -1,14 +1,14 @@
 package larkspur.saga;
 
-import java.util.stream.Collectors;
-import larkspur.saga.transactions.GroupStore;
-import larkspur.saga.messaging.Inbox;
-import larkspur.saga.routing.LeaderRouter;
 import java.util.List;
-import larkspur.saga.messaging.LocalDelivery;
 import java.util.Map;
-import larkspur.saga.transactions.Surroundings;
+import java.util.stream.Collectors;
 import larkspur.replication.Store;
+import larkspur.saga.messaging.Inbox;
+import larkspur.saga.messaging.LocalDelivery;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.GroupStore;
+import larkspur.saga.transactions.Surroundings;
 
 /**
  * One term of leadership of a Raft group, and the services that work on the group during it. They share its log, so one may
@@ -21,8 +21,11 @@ final class GroupRuntime implements Store.Leader {
     GroupRuntime(Surroundings world, LeaderRouter router, Store store, List<ServiceRuntime.Setup> setups) {
         LocalDelivery local = new LocalDelivery();
         this.group = new GroupStore(store, () -> setups.getFirst().share().stores(), local::drain);
-        this.services = setups.stream().map(setup -> new ServiceRuntime(world, router, group, local, setup)).toList();
-        Map<String, Inbox> inboxes = services.stream().collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));
+        this.services = setups.stream()
+                .map(setup -> new ServiceRuntime(world, router, group, local, setup))
+                .toList();
+        Map<String, Inbox> inboxes = services.stream()
+                .collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));
         services.forEach(service -> service.outbox.connect(inboxes));
         group.slots().recover(number -> numbered(number).dispatcher()::recover);
         services.forEach(ServiceRuntime::start);
@@ -56,6 +59,9 @@ final class GroupRuntime implements Store.Leader {
     }
 
     private ServiceRuntime numbered(int number) {
-        return services.stream().filter(service -> service.store.number() == number).findAny().orElseThrow();
+        return services.stream()
+                .filter(service -> service.store.number() == number)
+                .findAny()
+                .orElseThrow();
     }
 }

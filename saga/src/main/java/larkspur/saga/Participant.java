@@ -1,13 +1,13 @@
 package larkspur.saga;
 
-import larkspur.saga.calls.Provider;
-import larkspur.saga.calls.LedgerSource;
-import larkspur.saga.calls.Outlet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import larkspur.rules.Caller;
 import larkspur.rules.Service;
+import larkspur.saga.calls.LedgerSource;
+import larkspur.saga.calls.Outlet;
+import larkspur.saga.calls.Provider;
 import larkspur.saga.gate.Gate;
 
 /**
@@ -27,5 +27,4 @@ public record Participant(Service service, Optional<Outlet> outlet, List<LedgerS
     public Participant consulting(LedgerSource... sources) {
         return new Participant(service, outlet, List.of(sources));
     }
-
 }

@@ -1,17 +1,6 @@
 package larkspur.saga;
 
-import larkspur.saga.flow.Admission;
-import larkspur.saga.messaging.Inbox;
-import larkspur.saga.calls.InheritedVerdicts;
-import larkspur.saga.routing.LeaderRouter;
-import larkspur.saga.routing.Placement;
-import larkspur.saga.routing.RequestServer;
-import larkspur.saga.routing.Requests;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.flow.Share;
-import larkspur.saga.transactions.Surroundings;
 import com.google.protobuf.MessageLite;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +11,16 @@ import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Answerer;
 import larkspur.rules.Service;
+import larkspur.saga.calls.InheritedVerdicts;
+import larkspur.saga.flow.Admission;
+import larkspur.saga.flow.Share;
+import larkspur.saga.messaging.Inbox;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.routing.Placement;
+import larkspur.saga.routing.RequestServer;
+import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -59,26 +58,27 @@ public final class Saga {
     public <Q extends MessageLite, R extends MessageLite> Requests<Q, R> requestsTo(
             Answerer<Q, R> service, BooleanSupplier overloaded, int floorPerSecond) {
         Admission admission = new Admission(world.loop(), overloaded, floorPerSecond);
-        Requests<Q, R> requests =
-                new Requests<>(world, router, service, new RequestServer<>(world, service, this::storeOf, admission), admission);
+        Requests<Q, R> requests = new Requests<>(
+                world, router, service, new RequestServer<>(world, service, this::storeOf, admission), admission);
         requestsByService.put(service.name(), requests);
         return requests;
     }
 
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(StoreId group, Store store) {
-List<ServiceRuntime.Setup> setups = new ArrayList<>();
-for (Participant participant : participants) {
-StoreId id = new StoreId(participant.service().name(), group.shard());
-if (placement.groupOf(id).equals(group)) {
-Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
-setups.add(new ServiceRuntime.Setup(id, participant, subscribersOf(participant.service()), share, inheritance(id)));
-}
-}
-GroupRuntime runtime = new GroupRuntime(world, router, store, setups);
-runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
-return runtime;
-}
+        List<ServiceRuntime.Setup> setups = new ArrayList<>();
+        for (Participant participant : participants) {
+            StoreId id = new StoreId(participant.service().name(), group.shard());
+            if (placement.groupOf(id).equals(group)) {
+                Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
+                setups.add(new ServiceRuntime.Setup(
+                        id, participant, subscribersOf(participant.service()), share, inheritance(id)));
+            }
+        }
+        GroupRuntime runtime = new GroupRuntime(world, router, store, setups);
+        runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
+        return runtime;
+    }
 
     /** The node that is believed to lead a store. */
     public int leaderOf(StoreId store) {
@@ -98,14 +98,14 @@ return runtime;
     }
 
     private @Nullable ServiceRuntime runtimeOf(StoreId id) {
-ServiceRuntime runtime = runtimes.get(id);
-return runtime != null && runtime.store.isCurrent() ? runtime : null;
-}
+        ServiceRuntime runtime = runtimes.get(id);
+        return runtime != null && runtime.store.isCurrent() ? runtime : null;
+    }
 
-private @Nullable ServiceStore storeOf(StoreId id) {
-ServiceRuntime runtime = runtimeOf(id);
-return runtime == null ? null : runtime.store;
-}
+    private @Nullable ServiceStore storeOf(StoreId id) {
+        ServiceRuntime runtime = runtimeOf(id);
+        return runtime == null ? null : runtime.store;
+    }
 
     private void receive(int from, StoreId id, SagaMessage message) {
         ServiceRuntime runtime = runtimeOf(id);

@@ -1,29 +1,29 @@
 package larkspur.saga;
 
-import larkspur.saga.calls.Dispatcher;
 import java.time.Duration;
-import larkspur.saga.transactions.GroupStore;
-import larkspur.saga.messaging.Inbox;
-import larkspur.saga.calls.InheritedVerdicts;
-import larkspur.saga.routing.LeaderRouter;
 import java.util.List;
-import larkspur.saga.messaging.LocalDelivery;
-import larkspur.saga.calls.LookUpQueue;
-import larkspur.platform.Loop;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import larkspur.saga.messaging.Outbox;
 import java.util.function.Predicate;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.flow.Share;
-import larkspur.saga.transactions.Slot;
+import larkspur.platform.Loop;
 import larkspur.replication.StoreId;
-import larkspur.saga.transactions.Surroundings;
-import larkspur.rules.Transaction;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
 import larkspur.rules.Service;
+import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
+import larkspur.saga.calls.Dispatcher;
+import larkspur.saga.calls.InheritedVerdicts;
+import larkspur.saga.calls.LookUpQueue;
+import larkspur.saga.flow.Share;
+import larkspur.saga.messaging.Inbox;
+import larkspur.saga.messaging.LocalDelivery;
+import larkspur.saga.messaging.Outbox;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.GroupStore;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Slot;
+import larkspur.saga.transactions.Surroundings;
+import org.jspecify.annotations.Nullable;
 
 /** One service at work during one term: its store, with the outbox, the inbox and the calls that belong to it. */
 final class ServiceRuntime implements ServiceStore.Outputs {
@@ -36,7 +36,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private static final Duration CLOCK_AGE_WHEN_IDLE = Duration.ofSeconds(5);
 
     /** What a node keeps for a service's store from one term to the next. */
-    record Setup(StoreId id, Participant participant, List<Service> subscribers, Share share, InheritedVerdicts inherited) {}
+    record Setup(
+            StoreId id, Participant participant, List<Service> subscribers, Share share, InheritedVerdicts inherited) {}
 
     final ServiceStore store;
     final Outbox outbox;
@@ -50,7 +51,10 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.outbox = new Outbox(store, router, local, setup.subscribers());
         this.inbox = new Inbox(store, router);
         this.lookUps = new LookUpQueue(store, participant.ledgers());
-        this.dispatcher = participant.outlet().map(outlet -> new Dispatcher(store, outlet, participant.ledgers(), router, setup.inherited())).orElse(null);
+        this.dispatcher = participant
+                .outlet()
+                .map(outlet -> new Dispatcher(store, outlet, participant.ledgers(), router, setup.inherited()))
+                .orElse(null);
         setup.share().addStores(1);
     }
 
@@ -89,19 +93,29 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     }
 
     @Override
-    public void publish(Message event) { outbox.add(event); }
+    public void publish(Message event) {
+        outbox.add(event);
+    }
 
     @Override
-    public void redeliver(Envelope event) { inbox.handleAgain(event, 0); }
+    public void redeliver(Envelope event) {
+        inbox.handleAgain(event, 0);
+    }
 
     @Override
-    public void check(Call call) { dispatcher().check(call); }
+    public void check(Call call) {
+        dispatcher().check(call);
+    }
 
     @Override
-    public void call(Slot subject, Call call) { dispatcher().add(subject, call); }
+    public void call(Slot subject, Call call) {
+        dispatcher().add(subject, call);
+    }
 
     @Override
-    public void lookUp(Slot subject, long token) { lookUps.add(subject, token); }
+    public void lookUp(Slot subject, long token) {
+        lookUps.add(subject, token);
+    }
 
     private void upkeep() {
         if (!store.isCurrent()) {

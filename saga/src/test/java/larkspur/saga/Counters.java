@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import larkspur.rules.Answerer;
 import larkspur.rules.Bytes;
-import larkspur.rules.Table;
 import larkspur.rules.Message;
+import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
 
@@ -77,17 +77,19 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
         switch (request.getValue()) {
             case "emit" -> {
                 ByteString payload = Bytes.of(add(tx, "emit", 1)).concat(ByteString.copyFrom(new byte[PAYLOAD_BYTES]));
-                publish(tx, Envelope.newBuilder()
-                        .setType(1)
-                        .setSubject(SUBJECT)
-                        .setPayload(payload)
-                        .build());
+                publish(
+                        tx,
+                        Envelope.newBuilder()
+                                .setType(1)
+                                .setSubject(SUBJECT)
+                                .setPayload(payload)
+                                .build());
             }
             case "tick" ->
-                publish(tx, 
+                publish(
+                        tx,
                         Envelope.newBuilder().setType(1).setPayload(Bytes.of(1)).build());
-            case "noise" ->
-                publish(tx, Envelope.newBuilder().setType(2).build());
+            case "noise" -> publish(tx, Envelope.newBuilder().setType(2).build());
             case "replay" -> tx.takeParked(SUBJECT).forEach(tx::redeliver);
             case "emitted" -> {
                 return UInt64Value.of(count(tx, "emit"));
@@ -130,9 +132,11 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
         return UInt64Value.parser();
     }
 
-    private static void publish(Transaction tx, Envelope event) { tx.publish(new Message(tx.subject(event.getSubject()), event)); }
+    private static void publish(Transaction tx, Envelope event) {
+        tx.publish(new Message(tx.subject(event.getSubject()), event));
+    }
 
-private static long count(Transaction tx, String name) {
+    private static long count(Transaction tx, String name) {
         return COUNTS.getOrEmpty(tx, ByteString.copyFromUtf8(name)).getValue();
     }
 

@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import larkspur.saga.transactions.Slots;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +25,7 @@ import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
 import larkspur.rules.v1.OutageClock;
+import larkspur.saga.transactions.Slots;
 import larkspur.saga.transactions.TableByte;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.TappedStores;
@@ -203,8 +203,13 @@ final class Leaders {
                 if (outage != null && Bytes.decode(OutageClock.parser(), outage).getDown()) {
                     left.add(id + " still finds its provider down");
                 }
-                if (tables.containsKey('T')) { term.store.scan(Bytes.ofByte(Slots.RECORDS), Bytes.ofByte(Slots.BODIES), (_, _) -> !left.add(id + " still has slots")); }
-tables.forEach((table, contents) -> scan(term, service, table, (_, _) -> {
+                if (tables.containsKey('T')) {
+                    term.store.scan(
+                            Bytes.ofByte(Slots.RECORDS),
+                            Bytes.ofByte(Slots.BODIES),
+                            (_, _) -> !left.add(id + " still has slots"));
+                }
+                tables.forEach((table, contents) -> scan(term, service, table, (_, _) -> {
                     left.add(id + " still has " + contents);
                     return false;
                 }));

@@ -1,11 +1,11 @@
 package larkspur.simulation;
 
-import larkspur.saga.transactions.Drill;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.Map;
 import larkspur.events.OrderRef;
 import larkspur.replication.Store;
+import larkspur.saga.transactions.Drill;
 import larkspur.saga.transactions.TableByte;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,8 @@ final class Poison implements Drill {
             @Override
             public @Nullable ByteString get(ByteString key) {
                 byte first = key.byteAt(0);
- if (TableByte.service(first) < Plan.SERVICES.size() && TABLES.indexOf(TableByte.table(first)) >= 0) { onRead(Plan.SERVICES.get(TableByte.service(first)), key.substring(1));
+                if (TableByte.service(first) < Plan.SERVICES.size() && TABLES.indexOf(TableByte.table(first)) >= 0) {
+                    onRead(Plan.SERVICES.get(TableByte.service(first)), key.substring(1));
                 }
                 return super.get(key);
             }

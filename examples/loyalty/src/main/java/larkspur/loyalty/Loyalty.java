@@ -1,20 +1,17 @@
 package larkspur.loyalty;
 
-import larkspur.rules.Message;
-import larkspur.events.OrderEvent.OrderConfirmed;
 import com.google.protobuf.Parser;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import java.util.Set;
+import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
-import larkspur.events.v1.Event.KindCase;
 import larkspur.rules.Answerer;
-
+import larkspur.rules.Message;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
-import larkspur.rules.v1.Envelope;
 
 /** Gives a customer ten points for each confirmed order. Asked for a customer's id, it answers with the points. */
 public final class Loyalty implements Answerer<StringValue, UInt64Value> {

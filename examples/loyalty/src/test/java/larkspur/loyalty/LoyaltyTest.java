@@ -1,7 +1,5 @@
 package larkspur.loyalty;
 
-import larkspur.rules.Subject;
-import larkspur.saga.calls.LedgerSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -18,7 +16,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
-import larkspur.rules.Call;
 import larkspur.intake.FeedMode;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.PlaceOrder;
@@ -29,14 +26,17 @@ import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
+import larkspur.rules.Call;
+import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Participant;
-import larkspur.saga.routing.Placement;
-import larkspur.saga.calls.Provider;
-import larkspur.saga.routing.Requests;
 import larkspur.saga.Saga;
-import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.calls.LedgerSource;
+import larkspur.saga.calls.Provider;
 import larkspur.saga.gate.AdaptiveGate;
+import larkspur.saga.routing.Placement;
+import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
 import larkspur.stock.Stock;
@@ -186,7 +186,8 @@ class LoyaltyTest {
 
         @Override
         public void send(Subject subject, Call call, Consumer<Answer> callback) {
-            var verdict = Verdict.newBuilder().setResult(RESULTS.get(call.operation().word()));
+            var verdict =
+                    Verdict.newBuilder().setResult(RESULTS.get(call.operation().word()));
             loop.execute(() -> callback.accept(new Decided(verdict.build())));
         }
 

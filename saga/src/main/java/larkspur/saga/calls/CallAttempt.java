@@ -1,19 +1,19 @@
 package larkspur.saga.calls;
 
 import java.util.ArrayList;
-import java.util.function.Consumer;
-import larkspur.saga.transactions.Failures;
-import larkspur.saga.gate.Gate;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import larkspur.saga.transactions.ServiceStore;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import larkspur.rules.UnreadableException;
 import larkspur.rules.Call;
+import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider.Answer;
+import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Result;
+import larkspur.saga.transactions.Failures;
+import larkspur.saga.transactions.ServiceStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt at a task, from its permit to its answer. This is what keeps a call from executing twice.
@@ -53,7 +53,8 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private Stage stage = Stage.COMMITTING;
 
     /** It must be run once the task's slot has committed. */
-    CallAttempt(ServiceStore store, Outlet outlet, Dispatcher dispatcher, Task task, Gate.Permit permit, LookUp lookUp) {
+    CallAttempt(
+            ServiceStore store, Outlet outlet, Dispatcher dispatcher, Task task, Gate.Permit permit, LookUp lookUp) {
         this.store = store;
         this.outlet = outlet;
         this.dispatcher = dispatcher;
@@ -127,7 +128,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** Takes the other providers' answer, and asks the call's own. */
     private void lookUpOwn(Answer elsewhere) {
         if (!(elsewhere instanceof Provider.Listed(List<Verdict> others)) || !store.isCurrent()) {
-            leave(Result.UNUSED, elsewhere instanceof Provider.Throttled ? () -> dispatcher.putBack(task) : this::postpone);
+            leave(
+                    Result.UNUSED,
+                    elsewhere instanceof Provider.Throttled ? () -> dispatcher.putBack(task) : this::postpone);
             return;
         }
         // The key is about to be closed, so it must not be sent whatever becomes of this look-up.
@@ -147,7 +150,8 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     private void reconcile(List<Verdict> verdicts) {
         List<Call> next = new ArrayList<>(1);
-        RuntimeException failure = store.attempt(tx -> outlet.caller().reconcile(tx, task.subject, task.call, verdicts).ifPresent(next::add));
+        RuntimeException failure = store.attempt(tx ->
+                outlet.caller().reconcile(tx, task.subject, task.call, verdicts).ifPresent(next::add));
         if (next.isEmpty()) {
             finish(Result.ANSWERED);
             concludeLookUp(failure);
@@ -168,7 +172,8 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.handover().answered(task.place.number(), answer);
         Result result = resultOf(answer);
-        // A call that ran out of time or lost its connection while this node stood still is no failure of the provider's.
+        // A call that ran out of time or lost its connection while this node stood still is no failure of the
+        // provider's.
         boolean ownFault = result == Result.FAILED && store.hasStalledSince(startMillis);
         leave(ownFault ? Result.UNUSED : result, () -> record(answer, lookedUp, ownFault));
     }
@@ -176,7 +181,8 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
         switch (answer) {
             case Provider.Decided(Verdict verdict) -> decide(verdict, lookedUp);
-            case Provider.Invalid(String error) -> conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
+            case Provider.Invalid(String error) ->
+                conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
             case Provider.Blocked _ -> {
                 task.call = task.call.withNextKey();
                 dispatcher.putBack(task);

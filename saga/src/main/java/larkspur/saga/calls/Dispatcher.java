@@ -1,25 +1,25 @@
 package larkspur.saga.calls;
 
-import java.util.ArrayList;
-import larkspur.rules.Backoff;
-import larkspur.saga.flow.CatchUp;
 import java.time.Duration;
-import larkspur.saga.gate.Gate;
-import larkspur.saga.routing.LeaderRouter;
+import java.util.ArrayList;
 import java.util.List;
-import larkspur.platform.Loop;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import larkspur.rules.RecordReader;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.flow.Share;
-import larkspur.saga.transactions.Slot;
+import larkspur.platform.Loop;
+import larkspur.rules.Backoff;
 import larkspur.rules.Call;
 import larkspur.rules.Caller;
+import larkspur.rules.RecordReader;
 import larkspur.saga.calls.Task.Place;
+import larkspur.saga.flow.CatchUp;
+import larkspur.saga.flow.Share;
+import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Lane;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Slot;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a store's calls are made: it queues them, lets them through the gate, backs them off and gives them up. */
 public final class Dispatcher {
@@ -51,7 +51,12 @@ public final class Dispatcher {
     private final List<Task> arrivals = new ArrayList<>();
     private boolean polling;
 
-    public Dispatcher(ServiceStore store, Outlet outlet, List<LedgerSource> ledgers, LeaderRouter router, InheritedVerdicts inherited) {
+    public Dispatcher(
+            ServiceStore store,
+            Outlet outlet,
+            List<LedgerSource> ledgers,
+            LeaderRouter router,
+            InheritedVerdicts inherited) {
         this.store = store;
         this.outlet = outlet;
         this.caller = outlet.caller();
@@ -82,7 +87,12 @@ public final class Dispatcher {
 
     /** A call that can't go out at once is queued when the entry is sealed, since by then it may have its turn. */
     public void add(Slot subject, Call call) {
-        Task task = new Task(store.number(), caller.callFormat(), subject, call, new Place(0, store.header().nextTask()));
+        Task task = new Task(
+                store.number(),
+                caller.callFormat(),
+                subject,
+                call,
+                new Place(0, store.header().nextTask()));
         task.outageMillis = outage.startMillis();
         if (polling || !arrivals.isEmpty() || !launch(task)) {
             arrivals.add(task);
@@ -139,7 +149,8 @@ public final class Dispatcher {
     }
 
     boolean isExpired(Call call) {
-        return call.deadline() != 0 && call.deadline() <= store.world().wallClock().millis();
+        return call.deadline() != 0
+                && call.deadline() <= store.world().wallClock().millis();
     }
 
     void answered(Call call) {
@@ -168,7 +179,8 @@ public final class Dispatcher {
 
     /** A task that has landed has failed. It backs off, or is given up if its budget was spent when this attempt began. */
     void failed(Task task, long tookMillis, String error) {
-        long failing = task.failingSince != Task.NOT_FAILING ? failingMillis(task) : Math.max(failingMillis(task), tookMillis);
+        long failing =
+                task.failingSince != Task.NOT_FAILING ? failingMillis(task) : Math.max(failingMillis(task), tookMillis);
         task.failingSince = store.elapsedMillis() - failing;
         task.error = error;
         long wait = Backoff.of(task.subject.key()).nextAttemptAt(failing) - failing;
@@ -177,8 +189,11 @@ public final class Dispatcher {
                 retryIn(task, wait);
             }
         } else if (isForward(task.call)) {
-            long nextIn = needsReconciling(task.call) ? wait : Math.clamp(outlet.retryBudget().toMillis() - failing, 0, wait);
-            store.attempt(tx -> caller.onDelayed(tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
+            long nextIn = needsReconciling(task.call)
+                    ? wait
+                    : Math.clamp(outlet.retryBudget().toMillis() - failing, 0, wait);
+            store.attempt(tx -> caller.onDelayed(
+                    tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
             retryIn(task, nextIn);
         } else {
             retryIn(task, wait);
@@ -192,7 +207,8 @@ public final class Dispatcher {
 
     private boolean abandon(Task task) {
         String error = task.error.isEmpty() ? "not tried: the provider was down throughout" : task.error;
-        return store.attempt(tx -> caller.onAbandoned(tx, store.slots().current(task.subject), task.call, error)) == null;
+        return store.attempt(tx -> caller.onAbandoned(tx, store.slots().current(task.subject), task.call, error))
+                == null;
     }
 
     private void retryIn(Task task, long millis) {
@@ -279,7 +295,11 @@ public final class Dispatcher {
         long setAt = loop.nanoTime();
         loop.schedule(delay, () -> {
             polling = false;
-            catchUp.polled(setAt, setAt + delay.toNanos(), loop.nanoTime(), store.share().stores());
+            catchUp.polled(
+                    setAt,
+                    setAt + delay.toNanos(),
+                    loop.nanoTime(),
+                    store.share().stores());
             if (store.isCurrent()) {
                 store.requestSeal();
             }
@@ -298,8 +318,10 @@ public final class Dispatcher {
         if (wasSpent(oldest, 0)) {
             forward.circuit().hastenProbe();
         }
-        Optional<Duration> hopeless = forward.circuit().lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
-        Predicate<Task> over = task -> hasExpired(task) || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
+        Optional<Duration> hopeless =
+                forward.circuit().lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
+        Predicate<Task> over = task -> hasExpired(task)
+                || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         boolean any = false;
         for (Task task : queue.waiting(over, ABANDONS_AT_A_TIME)) {
             if (store.backpressure().hasRoom() && (hasExpired(task) ? expire(task) : abandon(task))) {
@@ -316,12 +338,18 @@ public final class Dispatcher {
     }
 
     private boolean wasSpent(Task task, long millisAgo) {
-        return isForward(task.call) && !needsReconciling(task.call) && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
+        return isForward(task.call)
+                && !needsReconciling(task.call)
+                && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
     }
 
     /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */
     private long failingMillis(Task task) {
-        return Math.max(0, task.failingSince != Task.NOT_FAILING ? store.elapsedMillis() - task.failingSince : outage.spentMillis() - task.outageMillis);
+        return Math.max(
+                0,
+                task.failingSince != Task.NOT_FAILING
+                        ? store.elapsedMillis() - task.failingSince
+                        : outage.spentMillis() - task.outageMillis);
     }
 
     private boolean isForward(Call call) {
@@ -334,7 +362,8 @@ public final class Dispatcher {
                 return operations.get(index);
             }
         }
-        throw new IllegalArgumentException(store.id() + " has no operation " + call.operation().word());
+        throw new IllegalArgumentException(
+                store.id() + " has no operation " + call.operation().word());
     }
 
     private @Nullable Permits tryAcquire(Lanes lanes, TaskQueue queue, Call call) {

@@ -1,5 +1,6 @@
 package larkspur.saga.calls;
 
 import larkspur.saga.gate.Gate;
+
 /** A provider that is only asked what it has done. */
 public record LedgerSource(Provider provider, Gate gate) {}

@@ -1,12 +1,10 @@
 package larkspur.saga.calls;
 
-import larkspur.rules.Subject;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import larkspur.rules.Call;
+import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
-import larkspur.saga.calls.LedgerSource;
 import larkspur.saga.calls.Provider.Answer;
 import larkspur.saga.gate.Gate;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +45,8 @@ final class LookUp {
     }
 
     /** Asks one provider after another, and closes no key. It calls back with all their verdicts, or with the first failure. */
-    void run(Subject subject, Consumer<Answer> then) { run(subject, new ArrayList<>(), then);
+    void run(Subject subject, Consumer<Answer> then) {
+        run(subject, new ArrayList<>(), then);
     }
 
     private void run(Subject subject, List<Verdict> verdicts, Consumer<Answer> then) {

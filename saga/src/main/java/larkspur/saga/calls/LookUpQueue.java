@@ -1,17 +1,15 @@
 package larkspur.saga.calls;
 
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.transactions.Slot;
-import larkspur.rules.Subject;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import larkspur.rules.Call;
+import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
-import larkspur.saga.calls.LedgerSource;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Slot;
 
 /** The look-ups that a service has asked for. They are only in memory, since the service asks again for what it still needs. */
 public final class LookUpQueue {
@@ -20,7 +18,7 @@ public final class LookUpQueue {
 
     private record Wanted(ByteString subject, String traceparent, long token) {}
 
-private final ServiceStore store;
+    private final ServiceStore store;
     private final List<LedgerSource> sources;
     private final Set<ByteString> subjects = new HashSet<>();
     private final Queue<Wanted> waiting = new ArrayDeque<>();
@@ -36,7 +34,7 @@ private final ServiceStore store;
         }
         if (subjects.size() < MOST && subjects.add(subject.key())) {
             waiting.add(new Wanted(subject.key(), subject.traceparent(), token));
-             startWaiting();
+            startWaiting();
         }
     }
 
@@ -47,9 +45,9 @@ private final ServiceStore store;
                 return;
             }
             Wanted wanted = waiting.remove();
-Subject subject = new Subject(wanted.subject());
-subject.learn(ByteString.EMPTY, wanted.traceparent());
-lookUp.run(subject, answer -> finish(wanted, answer));
+            Subject subject = new Subject(wanted.subject());
+            subject.learn(ByteString.EMPTY, wanted.traceparent());
+            lookUp.run(subject, answer -> finish(wanted, answer));
         }
     }
 
@@ -57,8 +55,9 @@ lookUp.run(subject, answer -> finish(wanted, answer));
         if (store.isCurrent() && answer instanceof Provider.Listed(List<Verdict> verdicts)) {
             store.backpressure().whenRoom(() -> {
                 subjects.remove(wanted.subject());
-                store.attempt(tx -> store.service().onLookedUp(tx, tx.subject(wanted.subject()), wanted.token(), verdicts));
-                 startWaiting();
+                store.attempt(
+                        tx -> store.service().onLookedUp(tx, tx.subject(wanted.subject()), wanted.token(), verdicts));
+                startWaiting();
             });
         } else {
             subjects.remove(wanted.subject());

@@ -1,11 +1,10 @@
 package larkspur.saga.calls;
 
-import larkspur.saga.transactions.ServiceStore;
 import com.google.protobuf.ByteString;
 import larkspur.rules.Table;
 import larkspur.rules.v1.OutageClock;
-import larkspur.saga.calls.Outlet;
 import larkspur.saga.gate.Gate;
+import larkspur.saga.transactions.ServiceStore;
 
 /** Keeps a store's outage clock, which runs while the gate finds the forward operation down, and tells the service of it. */
 final class OutageTimer {

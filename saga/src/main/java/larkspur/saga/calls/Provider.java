@@ -1,11 +1,11 @@
 package larkspur.saga.calls;
 
-import org.jspecify.annotations.Nullable;
-import larkspur.rules.Subject;
 import java.util.List;
 import java.util.function.Consumer;
 import larkspur.rules.Call;
+import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /** An outside system. Each method makes one request, never repeats it, and calls back once, later, on the loop. */
 public interface Provider {

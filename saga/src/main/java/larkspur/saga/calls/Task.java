@@ -1,11 +1,11 @@
 package larkspur.saga.calls;
 
-import org.jspecify.annotations.Nullable;
+import larkspur.rules.Call;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.StoredTask;
-import larkspur.rules.Call;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A call that has not had its verdict. While it waits it is a row of a {@link TaskQueue}. In flight it is part of its subject's
@@ -20,7 +20,9 @@ final class Task extends Slot.Pin {
     record Place(long dueMillis, long number) implements Comparable<Place> {
         @Override
         public int compareTo(Place other) {
-            return dueMillis != other.dueMillis ? Long.compare(dueMillis, other.dueMillis) : Long.compare(number, other.number);
+            return dueMillis != other.dueMillis
+                    ? Long.compare(dueMillis, other.dueMillis)
+                    : Long.compare(number, other.number);
         }
     }
 
@@ -55,7 +57,12 @@ final class Task extends Slot.Pin {
 
     /** One that an earlier leader had in flight. */
     static Task read(int service, Call.Format format, Slot subject, RecordReader record) {
-        Task task = new Task(service, format, subject, format.read(record).withDoubt(true), new Place(record.number(), record.number()));
+        Task task = new Task(
+                service,
+                format,
+                subject,
+                format.read(record).withDoubt(true),
+                new Place(record.number(), record.number()));
         task.isRetry = record.flag();
         task.outageMillis = record.number();
         task.failingSince = record.flag() ? record.number() : NOT_FAILING;
@@ -66,7 +73,11 @@ final class Task extends Slot.Pin {
     @Override
     protected void write(RecordWriter record) {
         format.write(call, record);
-        record.number(place.dueMillis).number(place.number).flag(isRetry).number(outageMillis).flag(failingSince != NOT_FAILING);
+        record.number(place.dueMillis)
+                .number(place.number)
+                .flag(isRetry)
+                .number(outageMillis)
+                .flag(failingSince != NOT_FAILING);
         if (failingSince != NOT_FAILING) {
             record.number(failingSince);
         }
@@ -82,7 +93,10 @@ final class Task extends Slot.Pin {
     }
 
     StoredTask toRow() {
-        StoredTask.Builder row = StoredTask.newBuilder().setCall(format.store(subject, call)).setOutageMillis(outageMillis).setError(error);
+        StoredTask.Builder row = StoredTask.newBuilder()
+                .setCall(format.store(subject, call))
+                .setOutageMillis(outageMillis)
+                .setError(error);
         return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
     }
 

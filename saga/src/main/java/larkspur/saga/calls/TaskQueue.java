@@ -1,18 +1,18 @@
 package larkspur.saga.calls;
 
 import com.google.protobuf.ByteString;
-import larkspur.rules.Bytes;
 import java.util.List;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.v1.StoredTask;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import larkspur.rules.Bytes;
 import larkspur.rules.Call;
 import larkspur.rules.Table;
 import larkspur.saga.calls.Task.Place;
 import larkspur.saga.gate.Gate.Lane;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.v1.StoredTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tasks that wait in one lane of one operation, by when they are due and then by age. All are rows of the store, and only the
@@ -84,7 +84,13 @@ final class TaskQueue {
 
     /** Those near the front that pass the test. */
     List<Task> waiting(Predicate<Task> test, int limit) {
-        return peek() == null ? List.of() : head.values().stream().map(Waiting::task).filter(test).limit(limit).toList();
+        return peek() == null
+                ? List.of()
+                : head.values().stream()
+                        .map(Waiting::task)
+                        .filter(test)
+                        .limit(limit)
+                        .toList();
     }
 
     private void remember(Task task) {
@@ -109,7 +115,8 @@ final class TaskQueue {
                 unread = place;
                 return false;
             }
-            Task task = Task.load(store.number(), format, store.slots().of(row.getCall().getSubject()), place, row);
+            Task task = Task.load(
+                    store.number(), format, store.slots().of(row.getCall().getSubject()), place, row);
             task.isRetry = lane == Lane.RETRY;
             remember(task);
             return true;

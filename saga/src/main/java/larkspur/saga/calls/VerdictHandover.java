@@ -1,13 +1,13 @@
 package larkspur.saga.calls;
 
+import java.time.Duration;
 import java.util.HashSet;
-import larkspur.saga.routing.LeaderRouter;
 import java.util.List;
 import java.util.Set;
-import java.time.Duration;
 import larkspur.platform.Loop;
 import larkspur.replication.StoreId;
 import larkspur.saga.calls.Provider.Answer;
+import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.v1.Bequest;
 import larkspur.saga.v1.SagaMessage;
 
@@ -33,8 +33,6 @@ final class VerdictHandover {
         this.store = store;
     }
 
-    
-
     void answered(long task, Answer answer) {
         if (executing && awaited.remove(task)) {
             Bequest.Ending.Builder ending = news.addEndedBuilder().setTask(task);
@@ -45,7 +43,10 @@ final class VerdictHandover {
     }
 
     /** The term is over, with these tasks' requests unanswered. */
-    void begin(List<Long> tasks) { if (!tasks.isEmpty()) { awaited.addAll(tasks); news.addAllAwaited(tasks);
+    void begin(List<Long> tasks) {
+        if (!tasks.isEmpty()) {
+            awaited.addAll(tasks);
+            news.addAllAwaited(tasks);
             tell(PERIODS);
         }
     }

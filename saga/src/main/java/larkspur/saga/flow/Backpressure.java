@@ -1,9 +1,9 @@
 package larkspur.saga.flow;
 
-import java.util.function.LongSupplier;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import larkspur.replication.Store;
 
 /**
@@ -22,8 +22,8 @@ public final class Backpressure {
 
     private final Store store;
 
-/** What the open entry will gain when it is sealed. */
-private final LongSupplier unsealedBytes;
+    /** What the open entry will gain when it is sealed. */
+    private final LongSupplier unsealedBytes;
 
     private final IntSupplier groupsLed;
     private final int shares;
@@ -31,7 +31,7 @@ private final LongSupplier unsealedBytes;
 
     /** @param shares how many times the limit this kind of work may fill, so that it goes on while lesser work waits */
     public Backpressure(Store store, LongSupplier unsealedBytes, IntSupplier groupsLed, int shares) {
-this.unsealedBytes = unsealedBytes;
+        this.unsealedBytes = unsealedBytes;
         this.shares = shares;
         this.store = store;
         this.groupsLed = groupsLed;
@@ -71,6 +71,7 @@ this.unsealedBytes = unsealedBytes;
     }
 
     private boolean isUnderLimit() {
-        return store.uncommittedBytes() + unsealedBytes.getAsLong() < shares * Math.min(MOST_FOR_ONE_GROUP, MOST_UNCOMMITTED_BYTES / groupsLed.getAsInt());
+        return store.uncommittedBytes() + unsealedBytes.getAsLong()
+                < shares * Math.min(MOST_FOR_ONE_GROUP, MOST_UNCOMMITTED_BYTES / groupsLed.getAsInt());
     }
 }

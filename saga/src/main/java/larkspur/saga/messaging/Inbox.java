@@ -1,30 +1,26 @@
 package larkspur.saga.messaging;
 
-import larkspur.saga.transactions.Failures;
-import larkspur.saga.routing.LeaderRouter;
-import larkspur.saga.transactions.ParkedMessages;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.transactions.Slot;
-import larkspur.rules.Message;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import larkspur.replication.StoreId;
 import larkspur.rules.Bytes;
-import larkspur.rules.Rows;
+import larkspur.rules.Message;
 import larkspur.rules.Service;
 import larkspur.rules.Table;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.Failures;
+import larkspur.saga.transactions.ParkedMessages;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.Batch;
 import larkspur.saga.v1.Delivery;
 import larkspur.saga.v1.FailedEvent;
-import larkspur.saga.v1.ParkedEvents;
 import larkspur.saga.v1.Receipt;
 import larkspur.saga.v1.SagaMessage;
-import larkspur.saga.v1.StoreHeader;
-import larkspur.saga.v1.StoreHeaderOrBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +33,6 @@ public final class Inbox {
     /** By when each is due. */
     private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
 
-    
     private static final int TRIES = 3;
     private static final int FIRST_WAIT_MILLIS = 1000;
     private static final int MOST_DOUBLINGS = 5;
@@ -60,14 +55,17 @@ public final class Inbox {
     public void receive(int fromNode, Delivery delivery) {
         if (delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
             // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
-             turnDown(router, fromNode, store.id(), delivery);
+            turnDown(router, fromNode, store.id(), delivery);
             if (delivery.getPredecessorAcknowledged()) {
                 store.whenConfirmed(() -> reportLoss(delivery.getSender()));
             }
             return;
         }
         Batch batch = delivery.getBatch();
-        long mark = take(delivery.getSenderNumber(), batch.getSequence(), batch.getEventsList().stream().map(this::open).toList());
+        long mark = take(
+                delivery.getSenderNumber(),
+                batch.getSequence(),
+                batch.getEventsList().stream().map(this::open).toList());
         Receipt.Builder receipt = Receipt.newBuilder().setMark(mark).setSubscriber(service.name());
         StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
         store.whenCommitted(() -> acknowledge(router, fromNode, origin, receipt));
@@ -83,16 +81,16 @@ public final class Inbox {
             handle(event, 0);
         }
         store.header().mark(sender, sequence);
-return sequence;
-}
+        return sequence;
+    }
 
-/** The same for a batch of one. */
-void take(int sender, long sequence, Message event) {
-if (sequence > markOf(sender)) {
-handle(event, 0);
-store.header().mark(sender, sequence);
-}
-}
+    /** The same for a batch of one. */
+    void take(int sender, long sequence, Message event) {
+        if (sequence > markOf(sender)) {
+            handle(event, 0);
+            store.header().mark(sender, sequence);
+        }
+    }
 
     /** Only a deposed leader can lack a mark that was acknowledged, unless its store has lost what it committed. */
     private void reportLoss(String sender) {
@@ -107,12 +105,12 @@ store.header().mark(sender, sequence);
     }
 
     private long markOf(int sender) {
-return store.header().markOf(sender);
-}
+        return store.header().markOf(sender);
+    }
 
-private Message open(Envelope event) {
-return new Message(store.slots().of(event.getSubject()), event);
-}
+    private Message open(Envelope event) {
+        return new Message(store.slots().of(event.getSubject()), event);
+    }
 
     public static void turnDown(LeaderRouter router, int fromNode, StoreId subscriber, Delivery delivery) {
         StoreId origin = new StoreId(delivery.getSender(), subscriber.shard());
@@ -120,11 +118,11 @@ return new Message(store.slots().of(event.getSubject()), event);
     }
 
     private void handle(Message given, int earlierFailures) {
-Message event = given.about(store.slots().current((Slot) given.subject()));
-RuntimeException failure = store.attempt(tx -> {
-store.world().drill().onEvent(store.id().service(), event.subject().key());
-service.onEvent(tx, event);
-});
+        Message event = given.about(store.slots().current((Slot) given.subject()));
+        RuntimeException failure = store.attempt(tx -> {
+            store.world().drill().onEvent(store.id().service(), event.subject().key());
+            service.onEvent(tx, event);
+        });
         if (failure != null) {
             Envelope dated = event.envelope().toBuilder()
                     .setIncarnation(store.header().incarnation())
@@ -158,11 +156,12 @@ service.onEvent(tx, event);
 
     /** False if the service can't report it either. Parked in silence, no operator would ever know to replay it. */
     private boolean park(Envelope event, RuntimeException failure) {
-return store.attempt(tx -> {
-ParkedMessages.add(tx, event);
-service.onParked(tx, open(event), Failures.describe(failure));
-}) == null;
-}
+        return store.attempt(tx -> {
+                    ParkedMessages.add(tx, event);
+                    service.onParked(tx, open(event), Failures.describe(failure));
+                })
+                == null;
+    }
 
     /** Returns whether more are due. */
     public boolean retryFailed() {
@@ -184,14 +183,10 @@ service.onParked(tx, open(event), Failures.describe(failure));
         });
         due.forEach((key, failed) -> {
             FAILED.delete(store.rows(), key);
-             handleAgain(failed.getEvent(), failed.getFailures());
+            handleAgain(failed.getEvent(), failed.getFailures());
         });
         return due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
     }
-
-    
-
-    
 
     private static void acknowledge(LeaderRouter router, int node, StoreId origin, Receipt.Builder receipt) {
         router.send(node, origin, SagaMessage.newBuilder().setReceipt(receipt));

@@ -1,18 +1,18 @@
 package larkspur.saga.messaging;
 
-import larkspur.saga.transactions.Header;
-import java.util.stream.IntStream;
-import larkspur.saga.routing.LeaderRouter;
-import java.util.Map;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.rules.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import larkspur.rules.Bytes;
+import larkspur.rules.Message;
 import larkspur.rules.Service;
 import larkspur.rules.Table;
 import larkspur.rules.v1.Envelope;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.Header;
+import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.v1.Batch;
 import larkspur.saga.v1.Receipt;
 
@@ -28,18 +28,18 @@ public final class Outbox {
     private final ServiceStore store;
     private final Header header;
     private final LeaderRouter router;
-private final LocalDelivery local;
+    private final LocalDelivery local;
     private final List<Service> subscribers;
     private final List<Relay> relays = new ArrayList<>();
     private final List<Message> unpacked = new ArrayList<>();
-    
-/** The inboxes that take each type of event, if all subscribers share this log. Otherwise empty. */
-private final List<List<Inbox>> localRoutes = new ArrayList<>();
+
+    /** The inboxes that take each type of event, if all subscribers share this log. Otherwise empty. */
+    private final List<List<Inbox>> localRoutes = new ArrayList<>();
 
     private long committed;
 
     public Outbox(ServiceStore store, LeaderRouter router, LocalDelivery local, List<Service> subscribers) {
-this.local = local;
+        this.local = local;
         this.store = store;
         this.header = store.header();
         this.router = router;
@@ -48,27 +48,32 @@ this.local = local;
     }
 
     /** @param neighbours the inboxes of the services that share this store's log, by name */
-public void connect(Map<String, Inbox> neighbours) {
-for (Service subscriber : subscribers) {
-relays.add(new Relay(store, this, router, subscriber, neighbours.get(subscriber.name())));
-}
-if (subscribers.stream().allMatch(subscriber -> neighbours.containsKey(subscriber.name()))) {
-int lastType = store.service().publishes().stream().max(Integer::compare).orElse(0);
-IntStream.rangeClosed(0, lastType).forEach(type -> localRoutes.add(subscribers.stream().filter(subscriber -> subscriber.reactsTo().contains(type)).map(subscriber -> neighbours.get(subscriber.name())).toList()));
-}
-}
+    public void connect(Map<String, Inbox> neighbours) {
+        for (Service subscriber : subscribers) {
+            relays.add(new Relay(store, this, router, subscriber, neighbours.get(subscriber.name())));
+        }
+        if (subscribers.stream().allMatch(subscriber -> neighbours.containsKey(subscriber.name()))) {
+            int lastType =
+                    store.service().publishes().stream().max(Integer::compare).orElse(0);
+            IntStream.rangeClosed(0, lastType)
+                    .forEach(type -> localRoutes.add(subscribers.stream()
+                            .filter(subscriber -> subscriber.reactsTo().contains(type))
+                            .map(subscriber -> neighbours.get(subscriber.name()))
+                            .toList()));
+        }
+    }
 
     /** An event that every subscriber takes in this very entry is a batch by itself, and is never encoded or stored. */
-public void add(Message event) {
-if (event.type() < localRoutes.size() && local.isOpen() && unpacked.isEmpty() && trimmed() == last()) {
-long sequence = header.nextBatch();
-header.trimTo(sequence);
-local.add(store.number(), sequence, event, localRoutes.get(event.type()));
-} else {
-unpacked.add(event);
-store.requestSeal();
-}
-}
+    public void add(Message event) {
+        if (event.type() < localRoutes.size() && local.isOpen() && unpacked.isEmpty() && trimmed() == last()) {
+            long sequence = header.nextBatch();
+            header.trimTo(sequence);
+            local.add(store.number(), sequence, event, localRoutes.get(event.type()));
+        } else {
+            unpacked.add(event);
+            store.requestSeal();
+        }
+    }
 
     /**
      * Makes batches of the events so far, and returns whether there were any.
@@ -80,7 +85,7 @@ store.requestSeal();
             return false;
         }
         List<Message> events = List.copyOf(unpacked);
-unpacked.clear();
+        unpacked.clear();
         int start = 0;
         int bytes = 0;
         for (int end = 1; end <= events.size(); end++) {
@@ -95,10 +100,6 @@ unpacked.clear();
         return true;
     }
 
-    
-
-    
-
     public void acknowledge(Receipt receipt) {
         for (Relay relay : relays) {
             if (relay.subscriber().service().equals(receipt.getSubscriber())) {
@@ -109,7 +110,7 @@ unpacked.clear();
 
     public void upkeep() {
         relays.forEach(Relay::upkeep);
-         trim();
+        trim();
     }
 
     /** Deletes batches that no subscriber needs any more. */
@@ -137,10 +138,11 @@ unpacked.clear();
         Batch batch =
                 Objects.requireNonNull(BATCHES.get(store.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
         boolean old = sequence <= header.reconcileUpTo();
-return batch.getEventsList().stream().map(event -> old ? event.toBuilder().setReconcile(true).build() : event).map(event -> new Message(store.slots().of(event.getSubject()), event)).toList();
+        return batch.getEventsList().stream()
+                .map(event -> old ? event.toBuilder().setReconcile(true).build() : event)
+                .map(event -> new Message(store.slots().of(event.getSubject()), event))
+                .toList();
     }
-
-    
 
     static Batch batchOf(long sequence, List<Message> events) {
         Batch.Builder batch = Batch.newBuilder().setSequence(sequence);
@@ -178,6 +180,7 @@ return batch.getEventsList().stream().map(event -> old ? event.toBuilder().setRe
         return settled;
     }
 
-    long trimmed() { return header.trimmed();
+    long trimmed() {
+        return header.trimmed();
     }
 }

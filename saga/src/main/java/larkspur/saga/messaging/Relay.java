@@ -1,15 +1,15 @@
 package larkspur.saga.messaging;
 
-import larkspur.saga.routing.LeaderRouter;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.rules.Message;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
+import larkspur.rules.Message;
 import larkspur.rules.Service;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.v1.Batch;
 import larkspur.saga.v1.Delivery;
 import larkspur.saga.v1.Receipt;
@@ -69,18 +69,16 @@ public final class Relay {
     /** The subscriber needs no batch up to this one. */
     long settled() {
         skipTrimmed();
-return unacknowledged.isEmpty() ? cursor : unacknowledged.getFirst().sequence() - 1;
+        return unacknowledged.isEmpty() ? cursor : unacknowledged.getFirst().sequence() - 1;
     }
 
     /** Takes a batch that has just been made or has just committed, which saves reading it back. */
     void offer(long sequence, List<Message> events) {
         skipTrimmed();
-if (sequence == cursor + 1 && mayAdvance()) {
+        if (sequence == cursor + 1 && mayAdvance()) {
             send(events);
         }
     }
-
-    
 
     StoreId subscriber() {
         return subscriber;
@@ -124,12 +122,11 @@ if (sequence == cursor + 1 && mayAdvance()) {
     /** A deposed leader can hear of a batch that it has not made, but it commits nothing. Any other's store has lost data. */
     private void stopForGood() {
         broken = true;
-        store
-                .whenConfirmed(() -> LOG.error(
-                        "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
-                                + " a backup. It keeps its new events, which would be dropped as repeats",
-                        subscriber,
-                        store.id()));
+        store.whenConfirmed(() -> LOG.error(
+                "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
+                        + " a backup. It keeps its new events, which would be dropped as repeats",
+                subscriber,
+                store.id()));
     }
 
     private boolean hasGoneAstray() {
@@ -138,12 +135,12 @@ if (sequence == cursor + 1 && mayAdvance()) {
     }
 
     /** Passes the batches that {@link LocalDelivery} has handed on. */
-private void skipTrimmed() {
-cursor = Math.max(cursor, outbox.trimmed());
-}
+    private void skipTrimmed() {
+        cursor = Math.max(cursor, outbox.trimmed());
+    }
 
-private void catchUp() {
-skipTrimmed();
+    private void catchUp() {
+        skipTrimmed();
         for (int reads = 0;
                 reads < READS_AT_A_TIME
                         && mayAdvance()

@@ -1,6 +1,5 @@
 package larkspur.saga.routing;
 
-import larkspur.saga.transactions.Surroundings;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import larkspur.platform.Network.Topic;
 import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Leader;
 import larkspur.saga.v1.SagaMessage;
 
@@ -57,7 +57,7 @@ public final class LeaderRouter {
             if (node != world.node()) {
                 unanswered.add(placement.groupOf(store));
                 silentSinceNanos.putIfAbsent(node, world.loop().nanoTime());
-                 send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
+                send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
             }
         }
     }
@@ -100,11 +100,11 @@ public final class LeaderRouter {
         if (message.hasWhoLeads()) {
             Leadership known = stores.leadership(placement.groupOf(store));
             if (known == null) {
-                 send(from, store, SagaMessage.newBuilder().setNoLeaderKnown(true));
+                send(from, store, SagaMessage.newBuilder().setNoLeaderKnown(true));
             } else {
                 Leader.Builder leader =
                         Leader.newBuilder().setNode(known.node()).setTerm(known.term());
-                 send(from, store, SagaMessage.newBuilder().setLeader(leader));
+                send(from, store, SagaMessage.newBuilder().setLeader(leader));
             }
         } else if (message.hasLeader() || message.hasNoLeaderKnown()) {
             unanswered.remove(placement.groupOf(store));

@@ -1,15 +1,10 @@
 package larkspur.saga.routing;
 
-import larkspur.saga.flow.Admission;
-import java.util.HashMap;
-import java.util.Map;
-import larkspur.saga.transactions.OpenTransaction;
-import larkspur.saga.transactions.ServiceStore;
-import larkspur.saga.transactions.Surroundings;
-import io.micrometer.core.instrument.Timer;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +13,10 @@ import larkspur.platform.MemoryBudget;
 import larkspur.platform.ReadRate;
 import larkspur.replication.StoreId;
 import larkspur.rules.Answerer;
+import larkspur.saga.flow.Admission;
+import larkspur.saga.transactions.OpenTransaction;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Question;
 import larkspur.saga.v1.Response.Trouble;
 import org.jspecify.annotations.Nullable;
@@ -41,9 +40,13 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private final Function<StoreId, @Nullable ServiceStore> stores;
     private final Admission admission;
     private final Map<ServiceStore, ForwardedWrites> forwarded = new HashMap<>();
-private int waitingCount;
+    private int waitingCount;
 
-    public RequestServer(Surroundings world, Answerer<Q, R> service, Function<StoreId, @Nullable ServiceStore> stores, Admission admission) {
+    public RequestServer(
+            Surroundings world,
+            Answerer<Q, R> service,
+            Function<StoreId, @Nullable ServiceStore> stores,
+            Admission admission) {
         this.loop = world.loop();
         this.budget = world.budget();
         this.rate = new ReadRate(loop);
@@ -71,10 +74,11 @@ private int waitingCount;
     /** Whether this term has had the question before. From now on it has. */
     boolean isRepeat(StoreId id, Question question) {
         ServiceStore store = stores.apply(id);
-if (store != null && !forwarded.containsKey(store)) {
-forwarded.keySet().removeIf(earlier -> !earlier.isCurrent());
-}
-return store != null && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
+        if (store != null && !forwarded.containsKey(store)) {
+            forwarded.keySet().removeIf(earlier -> !earlier.isCurrent());
+        }
+        return store != null
+                && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
     }
 
     private boolean admits(ServiceStore store, Q request) {

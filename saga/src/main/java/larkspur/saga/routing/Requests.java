@@ -1,8 +1,5 @@
 package larkspur.saga.routing;
 
-import larkspur.saga.flow.Admission;
-import larkspur.saga.transactions.Surroundings;
-import io.micrometer.core.instrument.Timer;
 import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,6 +17,8 @@ import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
 import larkspur.rules.Answerer;
 import larkspur.rules.Bytes;
+import larkspur.saga.flow.Admission;
+import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Question;
 import larkspur.saga.v1.Response;
 import larkspur.saga.v1.Response.Trouble;
@@ -73,7 +72,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private boolean sweeping;
     private boolean stopping;
 
-    public Requests(Surroundings world, LeaderRouter router, Answerer<Q, R> service, RequestServer<Q, R> server, Admission admission) {
+    public Requests(
+            Surroundings world,
+            LeaderRouter router,
+            Answerer<Q, R> service,
+            RequestServer<Q, R> server,
+            Admission admission) {
         this.world = world;
         this.loop = world.loop();
         this.router = router;

@@ -1,7 +1,8 @@
 package larkspur.saga.transactions;
 
-import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
+import java.util.function.BiConsumer;
+
 /** Planted bugs, with which operators and tests rehearse poison. Each method may throw as a rule would. */
 public interface Drill {
     Drill NONE = new Drill() {};

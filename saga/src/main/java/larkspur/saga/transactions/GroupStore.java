@@ -1,8 +1,8 @@
 package larkspur.saga.transactions;
 
-import larkspur.saga.flow.Backpressure;
 import java.util.function.IntSupplier;
 import larkspur.replication.Store;
+import larkspur.saga.flow.Backpressure;
 
 /** A Raft group's store during one term of leadership, and what the services on it share: the open entry and the slots. */
 public final class GroupStore {

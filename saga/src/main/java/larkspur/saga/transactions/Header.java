@@ -1,15 +1,15 @@
 package larkspur.saga.transactions;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import larkspur.platform.Loop;
-import larkspur.saga.v1.OutboxBounds;
-import larkspur.saga.v1.StoreHeader;
 import larkspur.rules.Rows;
 import larkspur.rules.Table;
+import larkspur.saga.v1.OutboxBounds;
+import larkspur.saga.v1.StoreHeader;
 
 /**
  * The runtime's numbers for one store: its clock, the outbox's bounds, the inbox's marks and the last task's number. They share
@@ -44,7 +44,8 @@ public final class Header {
     Header(Loop loop, Rows rows, boolean coldStart, Runnable requestSeal) {
         StoreHeader stored = HEADER.get(rows, ByteString.EMPTY);
         if (stored != null && (stored.getFormat() < OLDEST_FORMAT || stored.getFormat() > FORMAT)) {
-            throw new IllegalStateException("a store has format " + stored.getFormat() + ", and this version reads only " + OLDEST_FORMAT + " to " + FORMAT);
+            throw new IllegalStateException("a store has format " + stored.getFormat()
+                    + ", and this version reads only " + OLDEST_FORMAT + " to " + FORMAT);
         }
         StoreHeader row = stored == null ? StoreHeader.getDefaultInstance() : stored;
         this.loop = loop;
@@ -65,22 +66,32 @@ public final class Header {
         change();
     }
 
-    public long elapsedMillis() { return startMillis + (loop.nanoTime() - startNanos) / 1_000_000; }
+    public long elapsedMillis() {
+        return startMillis + (loop.nanoTime() - startNanos) / 1_000_000;
+    }
 
-    public int incarnation() { return incarnation; }
+    public int incarnation() {
+        return incarnation;
+    }
 
     /** The last batch of the earlier incarnations. */
-    public long reconcileUpTo() { return reconcileUpTo; }
+    public long reconcileUpTo() {
+        return reconcileUpTo;
+    }
 
     /** The outbox holds the batches after {@link #trimmed}, up to this one. */
-    public long lastBatch() { return lastBatch; }
+    public long lastBatch() {
+        return lastBatch;
+    }
 
     public long nextBatch() {
         change();
         return ++lastBatch;
     }
 
-    public long trimmed() { return trimmed; }
+    public long trimmed() {
+        return trimmed;
+    }
 
     public void trimTo(long batch) {
         change();
@@ -88,7 +99,9 @@ public final class Header {
     }
 
     /** Whether the subscriber has taken batches that this store has since lost. */
-    public boolean isStopped(String subscriber) { return stopped.contains(subscriber); }
+    public boolean isStopped(String subscriber) {
+        return stopped.contains(subscriber);
+    }
 
     public void stop(String subscriber) {
         change();
@@ -96,7 +109,9 @@ public final class Header {
     }
 
     /** The last batch that the inbox took from a sender. */
-    public long markOf(int sender) { return marks[sender]; }
+    public long markOf(int sender) {
+        return marks[sender];
+    }
 
     public void mark(int sender, long batch) {
         change();
@@ -123,7 +138,11 @@ public final class Header {
         StoreHeader.Builder row = StoreHeader.newBuilder()
                 .setFormat(FORMAT)
                 .setElapsedMillis(savedMillis)
-                .setOutbox(OutboxBounds.newBuilder().setTrimmed(trimmed).setLast(lastBatch).addAllStopped(stopped).setReconcileUpTo(reconcileUpTo))
+                .setOutbox(OutboxBounds.newBuilder()
+                        .setTrimmed(trimmed)
+                        .setLast(lastBatch)
+                        .addAllStopped(stopped)
+                        .setReconcileUpTo(reconcileUpTo))
                 .setLastTask(lastTask)
                 .setIncarnation(incarnation);
         for (long mark : marks) {

@@ -1,8 +1,5 @@
 package larkspur.saga.transactions;
 
-import larkspur.rules.Subject;
-import larkspur.rules.Layout;
-import larkspur.rules.Message;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
@@ -12,10 +9,13 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import larkspur.rules.Call;
+import larkspur.rules.Layout;
+import larkspur.rules.Message;
 import larkspur.rules.Rows;
+import larkspur.rules.Subject;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
-import larkspur.rules.Call;
 import larkspur.rules.v1.Envelope;
 import org.jspecify.annotations.Nullable;
 
@@ -57,16 +57,17 @@ public final class OpenTransaction implements Transaction {
     }
 
     /** A new state of a subject. These are a chain too, newest first. */
-private record StateWrite(Slot slot, @Nullable Object state, @Nullable StateWrite earlier) {}
+    private record StateWrite(
+            Slot slot, @Nullable Object state, @Nullable StateWrite earlier) {}
 
-/** Writes past this many, such as the deletes of a page of rows, are found by hashing. */
+    /** Writes past this many, such as the deletes of a page of rows, are found by hashing. */
     private static final int FEW = 16;
 
     private final ServiceStore store;
     private @Nullable Write<?> firstWrite;
     private @Nullable Write<?> lastWrite;
     private int writes;
-private @Nullable StateWrite states;
+    private @Nullable StateWrite states;
     private @Nullable Map<Watchers.Row, Write<?>> hashed;
     private List<Runnable> afterWrites = List.of();
     private List<Watchers.Interest> awaited = List.of();
@@ -79,25 +80,26 @@ private @Nullable StateWrite states;
     void apply() {
         for (Write<?> write = firstWrite; write != null; write = write.next) {
             write.apply(store.rows());
-            store.watchers().changed(write.table.name(), write.key, write.row); }
-apply(states);
+            store.watchers().changed(write.table.name(), write.key, write.row);
+        }
+        apply(states);
         for (int index = 0; index < afterWrites.size(); index++) {
             afterWrites.get(index).run();
         }
     }
 
     private void apply(@Nullable StateWrite write) {
-if (write != null) {
-apply(write.earlier);
-Slot slot = store.slots().change(write.slot);
-slot.states[store.number()] = write.state;
-slot.held |= 1 << store.number();
-slot.loaded |= write.slot.loaded;
-store.watchers().changed(Watchers.STATES, slot.key(), null);
-}
-}
+        if (write != null) {
+            apply(write.earlier);
+            Slot slot = store.slots().change(write.slot);
+            slot.states[store.number()] = write.state;
+            slot.held |= 1 << store.number();
+            slot.loaded |= write.slot.loaded;
+            store.watchers().changed(Watchers.STATES, slot.key(), null);
+        }
+    }
 
-/** The rows whose change the rule would rather wait for. */
+    /** The rows whose change the rule would rather wait for. */
     public List<Watchers.Interest> awaited() {
         return awaited;
     }
@@ -141,62 +143,62 @@ store.watchers().changed(Watchers.STATES, slot.key(), null);
 
     @Override
     public Subject subject(ByteString key) {
-return store.slots().of(key);
-}
+        return store.slots().of(key);
+    }
 
-@Override
-public Subject newSubject(ByteString key) {
-Slot slot = new Slot(key);
-slot.held = (1 << TableByte.MOST_SERVICES) - 1;
-return slot;
-}
+    @Override
+    public Subject newSubject(ByteString key) {
+        Slot slot = new Slot(key);
+        slot.held = (1 << TableByte.MOST_SERVICES) - 1;
+        return slot;
+    }
 
-@Override
-public <S> @Nullable S get(Layout<S> layout, Subject subject) {
-store.world().drill().onRead(store.id().service(), subject.key());
-Slot slot = (Slot) subject;
-StateWrite write = writeTo(slot);
-if (write != null || slot.holds(store.number())) {
-return copy(layout, write != null ? write.state : slot.states[store.number()]);
-}
-S state = layout.load(this, slot);
-if (state != null) {
-slot.loaded |= 1 << store.number();
-}
-return state;
-}
+    @Override
+    public <S> @Nullable S get(Layout<S> layout, Subject subject) {
+        store.world().drill().onRead(store.id().service(), subject.key());
+        Slot slot = (Slot) subject;
+        StateWrite write = writeTo(slot);
+        if (write != null || slot.holds(store.number())) {
+            return copy(layout, write != null ? write.state : slot.states[store.number()]);
+        }
+        S state = layout.load(this, slot);
+        if (state != null) {
+            slot.loaded |= 1 << store.number();
+        }
+        return state;
+    }
 
-@Override
-public <S> @Nullable S getIfInSlot(Layout<S> layout, Subject subject) {
-Slot slot = (Slot) subject;
-return writeTo(slot) != null || slot.holds(store.number()) ? get(layout, slot) : null;
-}
+    @Override
+    public <S> @Nullable S getIfInSlot(Layout<S> layout, Subject subject) {
+        Slot slot = (Slot) subject;
+        return writeTo(slot) != null || slot.holds(store.number()) ? get(layout, slot) : null;
+    }
 
-@Override
-public <S> void set(Layout<S> layout, Subject subject, @Nullable S state) {
-states = new StateWrite((Slot) subject, state, states);
-}
+    @Override
+    public <S> void set(Layout<S> layout, Subject subject, @Nullable S state) {
+        states = new StateWrite((Slot) subject, state, states);
+    }
 
-@Override
-public void publish(Message event) {
-afterWrites = with(afterWrites, () -> store.outputs().publish(event));
-}
+    @Override
+    public void publish(Message event) {
+        afterWrites = with(afterWrites, () -> store.outputs().publish(event));
+    }
 
     @Override
     public void call(Subject subject, Call call) {
-store.outputs().check(call);
-afterWrites = with(afterWrites, () -> store.outputs().call((Slot) subject, call));
-}
+        store.outputs().check(call);
+        afterWrites = with(afterWrites, () -> store.outputs().call((Slot) subject, call));
+    }
 
     @Override
     public void lookUp(Subject subject, long token) {
-afterWrites = with(afterWrites, () -> store.outputs().lookUp((Slot) subject, token));
-}
+        afterWrites = with(afterWrites, () -> store.outputs().lookUp((Slot) subject, token));
+    }
 
-@Override
-public void awaitChange(Subject subject) {
-awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, subject.key()), _ -> true));
-}
+    @Override
+    public void awaitChange(Subject subject) {
+        awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, subject.key()), _ -> true));
+    }
 
     @Override
     public int incarnation() {
@@ -221,7 +223,7 @@ awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, 
     @Override
     @SuppressWarnings("unchecked") // It is shown only rows of this table.
     public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {
-         awaited = with(
+        awaited = with(
                 awaited, new Watchers.Interest(new Watchers.Row(table.name(), key), (Predicate<MessageLite>) matters));
     }
 
@@ -244,22 +246,22 @@ awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, 
     }
 
     private @Nullable StateWrite writeTo(Slot slot) {
-StateWrite write = states;
-while (write != null && !write.slot.isFor(slot)) {
-write = write.earlier;
-}
-if (write != null) {
-slot.learn(write.slot.body(), write.slot.traceparent());
-}
-return write;
-}
+        StateWrite write = states;
+        while (write != null && !write.slot.isFor(slot)) {
+            write = write.earlier;
+        }
+        if (write != null) {
+            slot.learn(write.slot.body(), write.slot.traceparent());
+        }
+        return write;
+    }
 
-@SuppressWarnings("unchecked") // A service has one layout.
-private static <S> @Nullable S copy(Layout<S> layout, @Nullable Object state) {
-return state == null ? null : layout.copy((S) state);
-}
+    @SuppressWarnings("unchecked") // A service has one layout.
+    private static <S> @Nullable S copy(Layout<S> layout, @Nullable Object state) {
+        return state == null ? null : layout.copy((S) state);
+    }
 
-private <M extends MessageLite> void write(Table<M> table, ByteString key, @Nullable M row, boolean fresh) {
+    private <M extends MessageLite> void write(Table<M> table, ByteString key, @Nullable M row, boolean fresh) {
         Write<M> write = find(table, key);
         if (write == null) {
             write = new Write<>(table, key, fresh);

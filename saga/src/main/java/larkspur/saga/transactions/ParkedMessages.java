@@ -2,10 +2,10 @@ package larkspur.saga.transactions;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import larkspur.saga.v1.ParkedEvents;
-import larkspur.rules.v1.Envelope;
 import larkspur.rules.Rows;
 import larkspur.rules.Table;
+import larkspur.rules.v1.Envelope;
+import larkspur.saga.v1.ParkedEvents;
 
 /** The events that a service has given up on, by subject. They stay until an operator's replay takes them. */
 public final class ParkedMessages {
@@ -15,7 +15,10 @@ public final class ParkedMessages {
 
     public static void add(Rows rows, Envelope event) {
         ByteString subject = event.getSubject();
-        PARKED.put(rows, subject, PARKED.getOrEmpty(rows, subject).toBuilder().addEvents(event).build());
+        PARKED.put(
+                rows,
+                subject,
+                PARKED.getOrEmpty(rows, subject).toBuilder().addEvents(event).build());
     }
 
     static List<Envelope> of(Rows rows, ByteString subject) {

@@ -1,17 +1,17 @@
 package larkspur.saga.transactions;
 
-import larkspur.saga.flow.Backpressure;
-import java.util.function.Consumer;
-import java.time.Duration;
 import com.google.protobuf.MessageLite;
-import org.jspecify.annotations.Nullable;
-import larkspur.saga.flow.Share;
+import java.time.Duration;
+import java.util.function.Consumer;
 import larkspur.replication.StoreId;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
-import larkspur.rules.v1.Envelope;
 import larkspur.rules.Rows;
 import larkspur.rules.Service;
+import larkspur.rules.v1.Envelope;
+import larkspur.saga.flow.Backpressure;
+import larkspur.saga.flow.Share;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One service's store during one term of leadership, and the way to run its rules on it. All that it keeps in memory can be read
@@ -49,7 +49,8 @@ public final class ServiceStore {
     private long awakeMillis;
     private long stalledMillis = -1;
 
-    public ServiceStore(Surroundings world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
+    public ServiceStore(
+            Surroundings world, StoreId id, GroupStore group, Service service, Share share, Outputs outputs) {
         this.world = world;
         this.id = id;
         this.group = group;
@@ -116,34 +117,60 @@ public final class ServiceStore {
         }
     }
 
-    public boolean isCurrent() { return group.isCurrent(); }
+    public boolean isCurrent() {
+        return group.isCurrent();
+    }
 
-    public long elapsedMillis() { return header.elapsedMillis(); }
+    public long elapsedMillis() {
+        return header.elapsedMillis();
+    }
 
-    public Backpressure backpressure() { return group.backpressure(); }
+    public Backpressure backpressure() {
+        return group.backpressure();
+    }
 
     public Backpressure backpressureOn(MessageLite request) {
         return request.getSerializedSize() <= Share.ORDINARY_BYTES ? group.onSmallRequests() : backpressure();
     }
 
-    public Surroundings world() { return world; }
+    public Surroundings world() {
+        return world;
+    }
 
-    public StoreId id() { return id; }
+    public StoreId id() {
+        return id;
+    }
 
-    public Service service() { return service; }
+    public Service service() {
+        return service;
+    }
 
     /** The service's. */
-    public int number() { return number; }
+    public int number() {
+        return number;
+    }
 
-    public Share share() { return share; }
+    public Share share() {
+        return share;
+    }
 
-    public Header header() { return header; }
+    public Header header() {
+        return header;
+    }
 
-    public Rows rows() { return rows; }
+    public Rows rows() {
+        return rows;
+    }
 
-    public Slots slots() { return group.slots(); }
+    public Slots slots() {
+        return group.slots();
+    }
 
-    public Watchers watchers() { return watchers; }
+    public Watchers watchers() {
+        return watchers;
+    }
 
-    Outputs outputs() { return outputs; }
+    Outputs outputs() {
+        return outputs;
+    }
 }

@@ -1,9 +1,10 @@
 package larkspur.saga.transactions;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.Nullable;
 import larkspur.rules.RecordWriter;
 import larkspur.rules.Subject;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A subject in a leader's memory, with each service's state of it and its calls in flight. Events, calls and answers carry the
  * slot, so a healthy order needs no look-up by key between its acceptance and its end.

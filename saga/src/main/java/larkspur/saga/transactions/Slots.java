@@ -1,23 +1,23 @@
 package larkspur.saga.transactions;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.BiFunction;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import larkspur.rules.Bytes;
 import java.util.HashMap;
-import java.util.function.IntFunction;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import larkspur.replication.Store;
+import larkspur.rules.Bytes;
+import larkspur.rules.Layout;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
 import larkspur.rules.Rows;
-import com.google.protobuf.UnsafeByteOperations;
-import larkspur.replication.Store;
-import larkspur.rules.Layout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The subjects that a group's leader has in memory. They reach the log only when an entry is sealed, however many transactions
@@ -184,7 +184,12 @@ public final class Slots {
 
     private ByteString bodyOf(Slot slot) {
         slot.loggedBytes = slot.constantBytes();
-        return record.clear().number(FORMAT).bytes(slot.key()).bytes(slot.body()).text(slot.traceparent()).view();
+        return record.clear()
+                .number(FORMAT)
+                .bytes(slot.key())
+                .bytes(slot.body())
+                .text(slot.traceparent())
+                .view();
     }
 
     private ByteString recordOf(Slot slot) {
@@ -206,7 +211,8 @@ public final class Slots {
     public void recover(IntFunction<BiFunction<Slot, RecordReader, Slot.Pin>> pinReaders) {
         store.scan(Bytes.ofByte(RECORDS), Bytes.ofByte(BODIES), (key, row) -> {
             int number = key.asReadOnlyByteBuffer().slice().getInt(1);
-            Slot slot = readBody(Objects.requireNonNull(store.get(Bytes.ofByte(BODIES).concat(key.substring(1))), "a slot has no body"));
+            Slot slot = readBody(Objects.requireNonNull(
+                    store.get(Bytes.ofByte(BODIES).concat(key.substring(1))), "a slot has no body"));
             RecordReader in = new RecordReader(row);
             slot.held = in.count();
             slot.loaded = in.count();

@@ -15,14 +15,23 @@ public record Surroundings(
         Network network,
         InstantSource wallClock,
         RandomGenerator random,
-        MemoryBudget budget, Drill drill) {
+        MemoryBudget budget,
+        Drill drill) {
     /** With the budget of the default heap, whatever this process has. */
     public Surroundings(
             int node, Loop loop, Ticker ticker, Network network, InstantSource wallClock, RandomGenerator random) {
-        this(node, loop, ticker, network, wallClock, random, new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES), Drill.NONE);
+        this(
+                node,
+                loop,
+                ticker,
+                network,
+                wallClock,
+                random,
+                new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
+                Drill.NONE);
     }
 
-public Surroundings with(Drill other) {
-return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other);
-}
+    public Surroundings with(Drill other) {
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other);
+    }
 }

@@ -11,15 +11,14 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
 import larkspur.platform.Ticker;
-import larkspur.rules.Table;
 import org.jspecify.annotations.Nullable;
 
 /** Requests that wait for rows to change. One row may wake thousands, so they are run a bounded number to a tick. */
 public final class Watchers {
     /** Stands for a table where a subject's state is watched. */
-static final char STATES = '*';
+    static final char STATES = '*';
 
-private static final int WAKES_A_TICK = 500;
+    private static final int WAKES_A_TICK = 500;
 
     record Row(char table, ByteString key) {}
 
@@ -35,7 +34,7 @@ private static final int WAKES_A_TICK = 500;
 
     /** Runs the task once, soon after any of the rows is written in a way that matters, or the watch is fired. */
     public Watch watch(List<Interest> interests, Runnable task) {
-         Watch watch = new Watch(interests, task);
+        Watch watch = new Watch(interests, task);
         for (Interest interest : interests) {
             byRow.computeIfAbsent(interest.row, _ -> new LinkedHashMap<>(2))
                     .merge(watch, interest.matters, Predicate::or);

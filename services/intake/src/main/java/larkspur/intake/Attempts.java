@@ -1,17 +1,17 @@
 package larkspur.intake;
 
-import larkspur.rules.Backoff;
 import com.google.protobuf.ByteString;
-import larkspur.rules.Cell;
 import java.util.List;
-import larkspur.rules.v1.OutageClock;
-import larkspur.events.v1.Reason;
-import larkspur.events.Steps;
 import java.util.stream.Stream;
-import larkspur.rules.Transaction;
-import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.rules.Backoff;
+import larkspur.rules.Cell;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.OutageClock;
 
 /**
  * Derives a waiting order's attempt, next attempt, reason and version. An order keeps the reading of its step's outage
@@ -20,7 +20,9 @@ import larkspur.events.v1.Step;
  */
 final class Attempts {
     /** By step. */
-    private static final List<Cell<OutageClock>> CLOCKS = Stream.of('p', 'q', 'r').map(name -> new Cell<>(name, OutageClock.getDefaultInstance())).toList();
+    private static final List<Cell<OutageClock>> CLOCKS = Stream.of('p', 'q', 'r')
+            .map(name -> new Cell<>(name, OutageClock.getDefaultInstance()))
+            .toList();
 
     private Attempts() {}
 
@@ -62,7 +64,9 @@ final class Attempts {
         order.version += rounds + clock.getChanges() - order.outageChanges;
         order.reason = Steps.unavailable(order.step);
         order.failingMillis = failing;
-        order.nextAttemptAt = clock.getDown() ? clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing : 0;
+        order.nextAttemptAt = clock.getDown()
+                ? clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing
+                : 0;
         countNow(tx, order, clock);
     }
 
@@ -89,13 +93,17 @@ final class Attempts {
             long changes = clock.getChanges();
             long failing = failingMillis(order, clock);
             long nextRound = clock.getDownMillis() + Backoff.of(key).nextAttemptAt(failing) - failing;
-            clockOf(order.step).awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
+            clockOf(order.step)
+                    .awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
         }
     }
 
     private static long failingMillis(OrderState order, OutageClock clock) {
-        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was here for.
-        long unnoticed = Math.min(clock.getUnnoticedMillis() - order.outageUnnoticedMillis, Math.max(0, clock.getNoticedAt() - order.countedAt));
+        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
+        // here for.
+        long unnoticed = Math.min(
+                clock.getUnnoticedMillis() - order.outageUnnoticedMillis,
+                Math.max(0, clock.getNoticedAt() - order.countedAt));
         return order.failingMillis + unnoticed + clock.getDownMillis() - order.outageMillis;
     }
 

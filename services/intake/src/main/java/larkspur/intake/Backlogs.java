@@ -5,7 +5,6 @@ import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Cell;

@@ -163,7 +163,8 @@ final class BulkJobs {
             return false;
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
-        boolean dropsUnseen = verb == Verb.DISMISS && letters < order.state().letters.size();
+        boolean dropsUnseen =
+                verb == Verb.DISMISS && letters < order.state().letters.size();
         if (!dropsUnseen && Interventions.apply(verb, order).isEmpty()) {
             job.setDone(job.getDone() + letters);
         } else {

@@ -1,6 +1,5 @@
 package larkspur.intake;
 
-import larkspur.rules.Subject;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
@@ -15,6 +14,7 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Reply;
 import larkspur.platform.Buckets;
 import larkspur.rules.Bytes;
+import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 
 /** Answers an archivist. Each answer is a short piece of work, since it runs between two customers' requests. */
@@ -74,7 +74,8 @@ final class Chores {
                 gathered.setNext(key);
                 return false;
             }
-            if (Backlogs.isFinished(OrderLayout.stateIn(row, new Subject(key))) && StoredOrder.acceptedAt(new OrderRef(key), row.getStampAheadMillis()) <= dueMillis) {
+            if (Backlogs.isFinished(OrderLayout.stateIn(row, new Subject(key)))
+                    && StoredOrder.acceptedAt(new OrderRef(key), row.getStampAheadMillis()) <= dueMillis) {
                 // The archive learns nothing of idempotency keys.
                 ByteString copy = row.toBuilder().clearKeyDigest().build().toByteString();
                 gathered.addCopies(Copy.newBuilder().setKey(key).setRow(copy).setVersion(row.getVersion()));
@@ -90,7 +91,7 @@ final class Chores {
         for (Copy copy : shelved.getCopiesList()) {
             OrderRow row = OrderLayout.ROWS.get(tx, copy.getKey());
             boolean inSlot = tx.getIfInSlot(OrderLayout.ORDERS, tx.subject(copy.getKey())) != null;
-if (row != null && row.getVersion() == copy.getVersion() && !inSlot) {
+            if (row != null && row.getVersion() == copy.getVersion() && !inSlot) {
                 OrderLayout.ROWS.delete(tx, copy.getKey());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
             }

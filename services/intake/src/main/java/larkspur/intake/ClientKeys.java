@@ -62,10 +62,10 @@ final class ClientKeys {
     }
 
     static ByteString nameOf(ByteString order, ByteString digest) {
-return order.substring(0, Short.BYTES).concat(digest);
-}
+        return order.substring(0, Short.BYTES).concat(digest);
+    }
 
-/**
+    /**
      * Starts the window of the key of an order that is leaving the nodes. An order that came back from the archive has no key here
      * any more, and the same key may belong to a newer order by now.
      */

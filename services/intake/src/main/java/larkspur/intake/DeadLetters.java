@@ -1,12 +1,11 @@
 package larkspur.intake;
 
-import java.util.stream.Stream;
-import larkspur.intake.v1.OrderRow.Letter;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Reason;
@@ -19,7 +18,7 @@ import larkspur.intake.v1.LetterCounts;
 import larkspur.intake.v1.LetterRow;
 import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.OrderName;
-import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
 import larkspur.rules.Table;
@@ -57,13 +56,16 @@ final class DeadLetters {
 
     /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
     static void file(StoredOrder order, OrderState state, Step step, Reason reason, String error, boolean forward) {
-if (state.letters.stream().anyMatch(letter -> letter.getStep() == step)) {
-state.letters = state.letters.stream().map(letter -> letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter).toList();
-return;
-}
-Transaction tx = order.tx();
-Letter letter = letter(step, reason, forward);
-state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList();
+        if (state.letters.stream().anyMatch(letter -> letter.getStep() == step)) {
+            state.letters = state.letters.stream()
+                    .map(letter ->
+                            letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter)
+                    .toList();
+            return;
+        }
+        Transaction tx = order.tx();
+        Letter letter = letter(step, reason, forward);
+        state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList();
         long number = lastNumber(tx) + 1;
         COUNTS.set(tx, COUNTS.get(tx).toBuilder().setLastNumber(number).build());
         LETTERS.insert(
@@ -77,16 +79,22 @@ state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList(
         recount(tx, letter, 1);
     }
 
-    static void removeAll(StoredOrder order, OrderState state) { for (Letter letter : state.letters) {
+    static void removeAll(StoredOrder order, OrderState state) {
+        for (Letter letter : state.letters) {
             LETTERS.delete(order.tx(), keyOf(order, letter));
             recount(order.tx(), letter, -1);
         }
-        state.letters = List.of(); }
+        state.letters = List.of();
+    }
 
-/** @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving */
-static Letter letter(Step step, Reason reason, boolean forward) {
-return Letter.newBuilder().setStep(step).setReason(reason).setForward(forward).build();
-}
+    /** @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving */
+    static Letter letter(Step step, Reason reason, boolean forward) {
+        return Letter.newBuilder()
+                .setStep(step)
+                .setReason(reason)
+                .setForward(forward)
+                .build();
+    }
 
     /** Up to {@code limit} matching letters whose keys are not below {@code from}. */
     static List<Filed> find(Transaction tx, DeadLetterFilter filter, ByteString from, int limit) {

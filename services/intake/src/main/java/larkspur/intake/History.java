@@ -1,23 +1,19 @@
 package larkspur.intake;
 
 import java.util.Arrays;
-import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Set;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.HistoryEntry;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Order;
-import larkspur.intake.v1.OrderRow;
 
 /**
  * Keeps an order's history short and in the order in which things happened. An entry is the milliseconds since the order's
  * acceptance, then 3 bits of step and 4 of outcome.
  */
 final class History {
-static final long[] EMPTY = {};
-
+    static final long[] EMPTY = {};
 
     /** What each round of getting stuck and being replayed adds. */
     private static final Set<Outcome> REPEATING =
@@ -32,27 +28,36 @@ static final long[] EMPTY = {};
 
     /** A later step's news may have come first. This outcome goes before it, and no later than its time. */
     static void stepEnded(OrderState order, Step step, Outcome outcome, long at) {
-long[] history = order.history;
-int index = 0;
-while (index < history.length && stepOf(history[index]) <= step.getNumber()) { index++; }
-order.history = with(history, index, entry(step, outcome, index < history.length ? timeOf(history[index]) : notBeforeLast(history, at)));
-}
+        long[] history = order.history;
+        int index = 0;
+        while (index < history.length && stepOf(history[index]) <= step.getNumber()) {
+            index++;
+        }
+        order.history = with(
+                history,
+                index,
+                entry(step, outcome, index < history.length ? timeOf(history[index]) : notBeforeLast(history, at)));
+    }
 
     static void add(OrderState order, Step step, Outcome outcome, long at) {
-long[] history = with(order.history, order.history.length, entry(step, outcome, notBeforeLast(order.history, at)));
-order.history = history;
-int repeating = 0;
-int oldestSpare = 0;
-for (int index = 0; index < history.length; index++) {
-if (REPEATING.contains(outcomeOf(history[index])) && ++repeating == FIRST_KEPT + 1) { oldestSpare = index; }
-}
-if (repeating > FIRST_KEPT + LATEST_KEPT) {
-System.arraycopy(history, oldestSpare + 1, history, oldestSpare, history.length - oldestSpare - 1);
-order.history = Arrays.copyOf(history, history.length - 1);
-}
-}
+        long[] history =
+                with(order.history, order.history.length, entry(step, outcome, notBeforeLast(order.history, at)));
+        order.history = history;
+        int repeating = 0;
+        int oldestSpare = 0;
+        for (int index = 0; index < history.length; index++) {
+            if (REPEATING.contains(outcomeOf(history[index])) && ++repeating == FIRST_KEPT + 1) {
+                oldestSpare = index;
+            }
+        }
+        if (repeating > FIRST_KEPT + LATEST_KEPT) {
+            System.arraycopy(history, oldestSpare + 1, history, oldestSpare, history.length - oldestSpare - 1);
+            order.history = Arrays.copyOf(history, history.length - 1);
+        }
+    }
 
-    static void show(OrderState order, long acceptedAt, Order.Builder view) { for (long entry : order.history) {
+    static void show(OrderState order, long acceptedAt, Order.Builder view) {
+        for (long entry : order.history) {
             view.addHistory(HistoryEntry.newBuilder()
                     .setStepValue(stepOf(entry))
                     .setOutcome(outcomeOf(entry))
@@ -61,15 +66,15 @@ order.history = Arrays.copyOf(history, history.length - 1);
     }
 
     private static long[] with(long[] history, int index, long entry) {
-long[] longer = Arrays.copyOf(history, history.length + 1);
-System.arraycopy(history, index, longer, index + 1, history.length - index);
-longer[index] = entry;
-return longer;
-}
+        long[] longer = Arrays.copyOf(history, history.length + 1);
+        System.arraycopy(history, index, longer, index + 1, history.length - index);
+        longer[index] = entry;
+        return longer;
+    }
 
-private static long notBeforeLast(long[] history, long at) {
-return history.length == 0 ? at : Math.max(at, timeOf(history[history.length - 1]));
-}
+    private static long notBeforeLast(long[] history, long at) {
+        return history.length == 0 ? at : Math.max(at, timeOf(history[history.length - 1]));
+    }
 
     private static long entry(Step step, Outcome outcome, long at) {
         return (at << STEP_BITS | step.getNumber()) << OUTCOME_BITS | outcome.getNumber();

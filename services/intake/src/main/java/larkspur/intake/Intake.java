@@ -1,19 +1,15 @@
 package larkspur.intake;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.stream.Stream;
-import larkspur.rules.Subject;
-import larkspur.rules.Layout;
 import com.google.protobuf.Parser;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import larkspur.events.Events;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.events.Ledger;
-import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
@@ -22,11 +18,11 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Answerer;
+import larkspur.rules.Layout;
 import larkspur.rules.Message;
+import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
-
-import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
@@ -83,12 +79,14 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public Set<Integer> publishes() {
         return Stream.of(
-                KindCase.ORDER_PLACED,
-                KindCase.ORDER_CONFIRMED,
-                KindCase.ORDER_CANCELLED,
-                KindCase.PAYMENT_REPLAYED,
-                KindCase.STOCK_REPLAYED,
-                KindCase.SHIPPING_REPLAYED).map(KindCase::getNumber).collect(Collectors.toUnmodifiableSet());
+                        KindCase.ORDER_PLACED,
+                        KindCase.ORDER_CONFIRMED,
+                        KindCase.ORDER_CANCELLED,
+                        KindCase.PAYMENT_REPLAYED,
+                        KindCase.STOCK_REPLAYED,
+                        KindCase.SHIPPING_REPLAYED)
+                .map(KindCase::getNumber)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     @Override
@@ -97,12 +95,12 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
-public Optional<Layout<?>> layout() {
-return Optional.of(OrderLayout.ORDERS);
-}
+    public Optional<Layout<?>> layout() {
+        return Optional.of(OrderLayout.ORDERS);
+    }
 
-@Override
-public void onEvent(Transaction tx, Message event) {
+    @Override
+    public void onEvent(Transaction tx, Message event) {
         try {
             progress.reactions().handle(tx, event);
         } catch (RuntimeException e) {
@@ -120,8 +118,7 @@ public void onEvent(Transaction tx, Message event) {
 
     @Override
     public void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {
-        StoredOrder.find(tx, subject)
-                .ifPresent(order -> Reconciler.lookedUp(order, token, new Ledger(verdicts)));
+        StoredOrder.find(tx, subject).ifPresent(order -> Reconciler.lookedUp(order, token, new Ledger(verdicts)));
     }
 
     @Override

@@ -1,17 +1,13 @@
 package larkspur.intake;
 
-import java.util.OptionalLong;
-import larkspur.events.OrderEvent.OrderCancelled;
-import larkspur.events.OrderEvent.Replayed;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import larkspur.events.Events;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderWork;
-import larkspur.events.Steps;
-import larkspur.events.v1.Event;
 import larkspur.events.v1.Reason;
-
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.HistoryEntry.Outcome;
@@ -74,7 +70,8 @@ final class Interventions {
                 state.hold = Hold.UNKNOWN;
             }
         });
-        letters.forEach(letter -> order.publish(new Replayed(letter.getStep(), Replayed.Scope.DISMISS, OptionalLong.empty())));
+        letters.forEach(
+                letter -> order.publish(new Replayed(letter.getStep(), Replayed.Scope.DISMISS, OptionalLong.empty())));
         return Optional.empty();
     }
 
@@ -95,7 +92,7 @@ final class Interventions {
         callOff(order, state -> {
             History.add(state, state.step, Outcome.CANCELLED, order.age());
             state.status = Status.CANCELLED;
-state.reason = Reason.NO_REASON;
+            state.reason = Reason.NO_REASON;
         });
     }
 

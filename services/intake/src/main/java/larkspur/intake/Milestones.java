@@ -81,9 +81,7 @@ final class Milestones {
 
     /** A declined order never had a hold. */
     private static boolean isReleased(OrderState order) {
-        return order.isFinal()
-                && order.hold == Hold.NONE
-                && order.reason != Reason.PAYMENT_DECLINED;
+        return order.isFinal() && order.hold == Hold.NONE && order.reason != Reason.PAYMENT_DECLINED;
     }
 
     private static FeedEvent.Builder event(Kind kind) {

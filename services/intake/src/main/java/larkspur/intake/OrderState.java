@@ -1,12 +1,12 @@
 package larkspur.intake;
 
 import com.google.protobuf.ByteString;
-import larkspur.intake.v1.Charge;
-import larkspur.intake.v1.Hold;
 import java.util.List;
 import larkspur.events.v1.Reason;
-import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 
 /**

@@ -1,8 +1,8 @@
 package larkspur.intake;
 
-import larkspur.intake.v1.Hold;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
+import larkspur.intake.v1.Hold;
 import larkspur.rules.Transaction;
 
 /**
@@ -23,7 +23,9 @@ final class Overdue {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
         // After the clock has been set back, the wait is of unknown length.
-        if (state.isMoving() && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS && Attempts.settled(tx, order.subject().key(), order.state()).reason == Reason.NO_REASON) {
+        if (state.isMoving()
+                && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS
+                && Attempts.settled(tx, order.subject().key(), order.state()).reason == Reason.NO_REASON) {
             order.change(next -> next.reason = Reason.DELAYED);
         }
     }

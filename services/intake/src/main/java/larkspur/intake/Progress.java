@@ -1,38 +1,38 @@
 package larkspur.intake;
 
-import java.util.function.BiConsumer;
-import larkspur.intake.v1.Charge;
-import larkspur.events.Events;
-import larkspur.intake.v1.Hold;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import larkspur.events.Events;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.FoundCalledOff;
+import larkspur.events.OrderEvent.HoldReleased;
+import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.OutOfStock;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.PackedBasket;
 import larkspur.events.Reactions;
 import larkspur.events.v1.Reason;
-import java.util.Set;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Message;
 import larkspur.rules.Transaction;
 import larkspur.rules.UnreadableException;
-import larkspur.events.OrderEvent.OrderConfirmed;
-import larkspur.events.OrderEvent.PaymentAuthorized;
-import larkspur.events.OrderEvent.PaymentDeclined;
-import larkspur.events.OrderEvent.PaymentCaptured;
-import larkspur.events.OrderEvent.HoldReleased;
-import larkspur.events.OrderEvent.HoldRenewed;
-import larkspur.events.OrderEvent.StockReserved;
-import larkspur.events.OrderEvent.OutOfStock;
-import larkspur.events.OrderEvent.ShipmentBooked;
-import larkspur.events.OrderEvent.Undeliverable;
-import larkspur.events.OrderEvent.StepDelayed;
-import larkspur.events.OrderEvent.StepParked;
-import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
-import larkspur.events.OrderEvent.OutageTicked;
-import larkspur.intake.v1.OrderRow.Letter;
-import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.rules.Message;
-import larkspur.events.v1.Step;
-import larkspur.intake.v1.Status;
 import larkspur.rules.v1.Envelope;
 
 /**
@@ -51,7 +51,14 @@ import larkspur.rules.v1.Envelope;
  */
 final class Progress {
     /** An order can't end, or read stuck, without these. */
-    private static final Set<Integer> DECISIVE = Events.typesOf(List.of(PaymentDeclined.class, OutOfStock.class, Undeliverable.class, ShipmentBooked.class, StepParked.class, HoldRenewed.class, FoundCalledOff.class));
+    private static final Set<Integer> DECISIVE = Events.typesOf(List.of(
+            PaymentDeclined.class,
+            OutOfStock.class,
+            Undeliverable.class,
+            ShipmentBooked.class,
+            StepParked.class,
+            HoldRenewed.class,
+            FoundCalledOff.class));
 
     private final Reactions reactions = new Reactions();
 
@@ -64,7 +71,9 @@ final class Progress {
         on(FoundCalledOff.class, (order, found) -> calledOff(order, found.declined()));
         on(PaymentDeclined.class, (order, _) -> declined(order));
         on(OutOfStock.class, (order, _) -> reject(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
-        on(Undeliverable.class, (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
+        on(
+                Undeliverable.class,
+                (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
         onFresh(StepDelayed.class, Progress::delayed);
         onFresh(StepParked.class, Progress::parked);
         on(FollowUpParked.class, Progress::followUpParked);
@@ -91,7 +100,9 @@ final class Progress {
     static Optional<Letter> letterIn(StoredOrder order, Envelope envelope) {
         try {
             return switch (Events.open(new Message(order.subject(), envelope))) {
-                case StepParked parked when !isStale(order, envelope.getReplay()) -> Optional.of(DeadLetters.letter(parked.step(), parked.reason(), true));
+                case StepParked parked
+                when !isStale(order, envelope.getReplay()) ->
+                    Optional.of(DeadLetters.letter(parked.step(), parked.reason(), true));
                 case FollowUpParked parked -> Optional.of(DeadLetters.letter(parked.step(), parked.reason(), false));
                 default -> Optional.empty();
             };
@@ -163,7 +174,8 @@ final class Progress {
             state.charge = Charge.CHARGING;
             state.trackingNumber = booked.trackingNumber();
         });
-        order.publish(new OrderConfirmed(order.state().total, PackedBasket.currency(order.subject().body())));
+        order.publish(new OrderConfirmed(
+                order.state().total, PackedBasket.currency(order.subject().body())));
     }
 
     private static void captured(StoredOrder order) {
@@ -216,7 +228,8 @@ final class Progress {
     }
 
     private static void delayed(StoredOrder order, StepDelayed delay) {
-        if (order.state().isMoving() && delay.step().getNumber() >= order.state().step.getNumber()) {
+        if (order.state().isMoving()
+                && delay.step().getNumber() >= order.state().step.getNumber()) {
             order.change(state -> {
                 reach(order, state, delay.step());
                 Attempts.delay(order.tx(), state, delay);
@@ -240,7 +253,9 @@ final class Progress {
     private static void followUpParked(StoredOrder order, FollowUpParked parked) {
         order.change(state -> {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), false);
-            if (parked.step() == Step.PAYMENT && parked.reason() == Reason.PROVIDER_REFUSED && state.charge == Charge.CHARGING) {
+            if (parked.step() == Step.PAYMENT
+                    && parked.reason() == Reason.PROVIDER_REFUSED
+                    && state.charge == Charge.CHARGING) {
                 History.add(state, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
                 state.charge = Charge.FAILED;
                 // The usual cause is that the hold has expired.

@@ -9,14 +9,12 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
 import larkspur.rules.Transaction;
-
 
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
@@ -49,12 +47,14 @@ final class Reconciler {
     }
 
     static Hold shownHold(OrderState state) {
-return state.unverified && !(state.isFinal() && state.hold == Hold.NONE) ? Hold.UNKNOWN : state.hold;
-}
+        return state.unverified && !(state.isFinal() && state.hold == Hold.NONE) ? Hold.UNKNOWN : state.hold;
+    }
 
-static Charge shownCharge(OrderState state) {
-return state.unverified && (!state.isFinal() || state.charge == Charge.FAILED) ? Charge.CHARGE_UNKNOWN : state.charge;
-}
+    static Charge shownCharge(OrderState state) {
+        return state.unverified && (!state.isFinal() || state.charge == Charge.FAILED)
+                ? Charge.CHARGE_UNKNOWN
+                : state.charge;
+    }
 
     /** Takes the look-ups of orders with dead letters a little further. */
     static void sweep(Transaction tx) {
@@ -83,7 +83,7 @@ return state.unverified && (!state.isFinal() || state.charge == Charge.FAILED) ?
     }
 
     /** @param version the order's when the look-up was asked for */
-static void lookedUp(StoredOrder order, long version, Ledger ledger) {
+    static void lookedUp(StoredOrder order, long version, Ledger ledger) {
         // If the order has changed meanwhile, the verdicts may be older than its state.
         if (!isBehind(order) || order.state().version != version) {
             check(order);
@@ -100,13 +100,13 @@ static void lookedUp(StoredOrder order, long version, Ledger ledger) {
         order.change(state -> {
             // Only a confirmed order may say that it is charged, and this one is not confirmed here yet.
             state.unverified = !state.isFinal() && ledger.capture().isPresent();
-state.incarnation = order.tx().incarnation();
-state.reconciled |= !ledger.verdicts().isEmpty();
-if (!state.isFinal() && state.step != Step.PAYMENT) {
-state.holdExpiresAt = ledger.holdExpiresAt();
-} else if (state.isFinal() && ledger.undone(Effect.HOLD).isPresent()) {
-state.holdExpiresAt = Holds.GONE;
-}
+            state.incarnation = order.tx().incarnation();
+            state.reconciled |= !ledger.verdicts().isEmpty();
+            if (!state.isFinal() && state.step != Step.PAYMENT) {
+                state.holdExpiresAt = ledger.holdExpiresAt();
+            } else if (state.isFinal() && ledger.undone(Effect.HOLD).isPresent()) {
+                state.holdExpiresAt = Holds.GONE;
+            }
         });
         if (stuck && ledger.isCalledOff()) {
             Progress.calledOff(order, ledger.isRenewalDeclined());

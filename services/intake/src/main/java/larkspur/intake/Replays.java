@@ -1,28 +1,27 @@
 package larkspur.intake;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import larkspur.rules.Bytes;
-import larkspur.intake.v1.Charge;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
-import larkspur.events.Events;
-import larkspur.intake.v1.Hold;
-import larkspur.events.Holds;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import larkspur.events.v1.Reason;
 import java.util.Set;
+import larkspur.events.Events;
+import larkspur.events.Holds;
 import larkspur.events.OrderEvent.Replayed;
-import larkspur.events.OrderEvent.ShipmentBooked;
-import larkspur.intake.v1.OrderRow.Letter;
-import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.events.v1.Step;
-import larkspur.intake.v1.Status;
-import larkspur.rules.v1.Envelope;
-
 import larkspur.events.OrderEvent.Replayed.Scope;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.v1.Envelope;
 
 /**
  * Takes up all that an order has parked. If it would go on to reserve, book or confirm on a hold that is running out, payment
@@ -43,7 +42,11 @@ final class Replays {
         if (letters.remove(Step.DONE) != null) {
             for (Envelope event : order.tx().takeParked(order.subject().key())) {
                 // Handed to intake again, news that a step has parked would only call for a second replay.
-                Progress.letterIn(order, event).ifPresentOrElse(letter -> letters.merge(letter.getStep(), letter, (filed, _) -> filed.getForward() ? filed : letter), () -> own.add(event));
+                Progress.letterIn(order, event)
+                        .ifPresentOrElse(
+                                letter -> letters.merge(
+                                        letter.getStep(), letter, (filed, _) -> filed.getForward() ? filed : letter),
+                                () -> own.add(event));
             }
         }
         boolean renew = stuck && mayRenew && !order.state().isRenewing() && needsRenewal(order, letters.values(), own);
@@ -59,7 +62,8 @@ final class Replays {
             if (renew) {
                 letters.put(Step.PAYMENT, DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true));
                 state.afterRenewal = List.copyOf(letters.values());
-                state.eventsAfterRenewal = own.stream().map(Envelope::toByteString).toList();
+                state.eventsAfterRenewal =
+                        own.stream().map(Envelope::toByteString).toList();
                 letters.keySet().retainAll(Set.of(Step.PAYMENT));
                 own.clear();
             }
@@ -92,19 +96,26 @@ final class Replays {
     }
 
     private static boolean needsRenewal(StoredOrder order, Collection<Letter> letters, List<Envelope> own) {
-        List<Letter> onHold = letters.stream().filter(letter -> letter.getForward() && letter.getStep() != Step.PAYMENT).toList();
-        if (onHold.isEmpty() && own.stream().noneMatch(event -> event.getType() == Events.typeOf(ShipmentBooked.class))) {
+        List<Letter> onHold = letters.stream()
+                .filter(letter -> letter.getForward() && letter.getStep() != Step.PAYMENT)
+                .toList();
+        if (onHold.isEmpty()
+                && own.stream().noneMatch(event -> event.getType() == Events.typeOf(ShipmentBooked.class))) {
             return false;
         }
         // A step's news may have overtaken payment's, which names the expiry.
-        return onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED) || Holds.needsRenewal(order.state().holdExpiresAt, order.tx().wallMillis());
+        return onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED)
+                || Holds.needsRenewal(order.state().holdExpiresAt, order.tx().wallMillis());
     }
 
     private static void announce(StoredOrder order, Step step, boolean resume, boolean renewed) {
         OrderState state = order.state();
         Scope resuming = step == Step.PAYMENT && state.isRenewing() ? Scope.RENEW_HOLD : Scope.RESUME;
         boolean knowsExpiry = step != Step.PAYMENT && (renewed || state.holdExpiresAt != 0);
-        order.publish(new Replayed(step, resume ? resuming : Scope.FOLLOW_UPS, knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
+        order.publish(new Replayed(
+                step,
+                resume ? resuming : Scope.FOLLOW_UPS,
+                knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
     }
 
     /** What the replay may send to a provider shows before it can be sent. */

@@ -1,23 +1,23 @@
 package larkspur.intake;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
-import larkspur.rules.Bytes;
-import java.util.function.Consumer;
-import larkspur.intake.v1.Copy;
-import larkspur.intake.v1.FeedEvent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import larkspur.events.OrderEvent;
-import larkspur.intake.v1.OrderName;
 import larkspur.events.OrderRef;
-import larkspur.intake.v1.OrderRow;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
+import larkspur.rules.Bytes;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
-import larkspur.intake.v1.Order;
 
 /** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
 final class StoredOrder {
@@ -54,7 +54,8 @@ final class StoredOrder {
     }
 
     static StoredOrder get(Transaction tx, Subject subject) {
-        return find(tx, subject).orElseThrow(() -> new IllegalStateException("no order " + new OrderRef(subject.key()).id()));
+        return find(tx, subject)
+                .orElseThrow(() -> new IllegalStateException("no order " + new OrderRef(subject.key()).id()));
     }
 
     static StoredOrder get(Transaction tx, OrderRef ref) {
@@ -86,14 +87,22 @@ final class StoredOrder {
         return orders;
     }
 
-    Transaction tx() { return tx; }
+    Transaction tx() {
+        return tx;
+    }
 
-    Subject subject() { return subject; }
+    Subject subject() {
+        return subject;
+    }
 
-    OrderRef ref() { return new OrderRef(subject.key()); }
+    OrderRef ref() {
+        return new OrderRef(subject.key());
+    }
 
     /** Only to be read. */
-    OrderState state() { return state; }
+    OrderState state() {
+        return state;
+    }
 
     /** The time of day as the history counts it. */
     long age() {
@@ -133,7 +142,14 @@ final class StoredOrder {
     }
 
     private void announce(FeedEvent.Builder event) {
-        FeedOutbox.add(tx, event.setOrder(subject.key()).setSequence(++state.feedEvents).setVersion(state.version).setAt(tx.wallMillis()).setTraceparent(subject.traceparent()).build());
+        FeedOutbox.add(
+                tx,
+                event.setOrder(subject.key())
+                        .setSequence(++state.feedEvents)
+                        .setVersion(state.version)
+                        .setAt(tx.wallMillis())
+                        .setTraceparent(subject.traceparent())
+                        .build());
     }
 
     void publish(OrderEvent event) {

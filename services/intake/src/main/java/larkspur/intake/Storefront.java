@@ -4,10 +4,9 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
+import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
-import larkspur.events.v1.Event;
-import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Lookup;
@@ -55,8 +54,8 @@ final class Storefront {
         }
         OrderRef ref = OrderRef.of(request.getCustomer(), Backlogs.countAccepted(tx));
         ClientKeys.open(tx, key, ref.stamp());
-        StoredOrder order = StoredOrder.create(
-                tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed));
+        StoredOrder order =
+                StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed));
         Order view = order.show();
         order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
         return Reply.newBuilder().setOrder(view);

@@ -1,65 +1,91 @@
 package larkspur.payment;
 
-import larkspur.events.CallRequest;
 import java.util.List;
 import java.util.Optional;
-import larkspur.events.OrderEvent;
-import larkspur.step.StepRules;
+import larkspur.events.CallRequest;
 import larkspur.events.Ledger.Effect;
-import larkspur.events.Operation.Result;
-import larkspur.rules.v1.Verdict;
 import larkspur.events.Operation;
-import larkspur.events.v1.Step;
-import larkspur.events.OrderEvent.OrderPlaced;
-import larkspur.events.OrderEvent.OrderConfirmed;
-import larkspur.events.OrderEvent.PaymentAuthorized;
-import larkspur.events.OrderEvent.PaymentDeclined;
-import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.Operation.Result;
+import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OutOfStock;
-import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.v1.Step;
+import larkspur.rules.v1.Verdict;
+import larkspur.step.StepRules;
 
 /** Puts a hold on the card, and captures it only once intake has confirmed the order. So a stuck order is never charged. */
 public final class Payment implements StepRules {
-@Override
-public Step step() { return Step.PAYMENT; }
+    @Override
+    public Step step() {
+        return Step.PAYMENT;
+    }
 
-@Override
-public Effect effect() { return Effect.HOLD; }
+    @Override
+    public Effect effect() {
+        return Effect.HOLD;
+    }
 
-@Override
-public void subscribe(Subscriptions events) {
-events.startOn(OrderPlaced.class, placed -> CallRequest.toPay(placed.total(), placed.currency(), placed.paymentToken()));
-events.on(OrderConfirmed.class, (step, confirmed) -> step.complete(Operation.CAPTURE, CallRequest.toPay(confirmed.total(), confirmed.currency(), "")));
-events.on(OutOfStock.class, (step, _) -> step.undo());
-events.on(Undeliverable.class, (step, _) -> step.undo());
-events.on(ShipmentCancelled.class, (step, _) -> step.undo());
-}
+    @Override
+    public void subscribe(Subscriptions events) {
+        events.startOn(
+                OrderPlaced.class,
+                placed -> CallRequest.toPay(placed.total(), placed.currency(), placed.paymentToken()));
+        events.on(
+                OrderConfirmed.class,
+                (step, confirmed) -> step.complete(
+                        Operation.CAPTURE, CallRequest.toPay(confirmed.total(), confirmed.currency(), "")));
+        events.on(OutOfStock.class, (step, _) -> step.undo());
+        events.on(Undeliverable.class, (step, _) -> step.undo());
+        events.on(ShipmentCancelled.class, (step, _) -> step.undo());
+    }
 
-@Override
-public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
-return switch (result) {
-case AUTHORIZED -> new Succeeded(request.renewedIn() == 0 ? new PaymentAuthorized(verdict.getExpiresAt()) : new HoldRenewed(verdict.getExpiresAt()));
-case DECLINED -> new Rejected(new PaymentDeclined());
-case CAPTURED -> new Succeeded(new PaymentCaptured());
-case VOIDED, NOTHING -> new Undone();
-case NO_HOLD, ALREADY_CAPTURED -> new Refused();
-default -> throw StepRules.foreign(result);
-};
-}
+    @Override
+    public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+        return switch (result) {
+            case AUTHORIZED ->
+                new Succeeded(
+                        request.renewedIn() == 0
+                                ? new PaymentAuthorized(verdict.getExpiresAt())
+                                : new HoldRenewed(verdict.getExpiresAt()));
+            case DECLINED -> new Rejected(new PaymentDeclined());
+            case CAPTURED -> new Succeeded(new PaymentCaptured());
+            case VOIDED, NOTHING -> new Undone();
+            case NO_HOLD, ALREADY_CAPTURED -> new Refused();
+            default -> throw StepRules.foreign(result);
+        };
+    }
 
-@Override
-public List<Class<? extends OrderEvent>> publishes() { return List.of(PaymentAuthorized.class, PaymentDeclined.class, PaymentCaptured.class, HoldReleased.class, HoldRenewed.class); }
+    @Override
+    public List<Class<? extends OrderEvent>> publishes() {
+        return List.of(
+                PaymentAuthorized.class,
+                PaymentDeclined.class,
+                PaymentCaptured.class,
+                HoldReleased.class,
+                HoldRenewed.class);
+    }
 
-@Override
-public List<Operation> followUps() { return List.of(Operation.VOID, Operation.CAPTURE); }
+    @Override
+    public List<Operation> followUps() {
+        return List.of(Operation.VOID, Operation.CAPTURE);
+    }
 
-@Override
-public Optional<OrderEvent> undone() { return Optional.of(new HoldReleased()); }
+    @Override
+    public Optional<OrderEvent> undone() {
+        return Optional.of(new HoldReleased());
+    }
 
-/** A customer whose order is stuck should not be left with a hold that nobody is sure of, and holds expire. */
-@Override
-public boolean isRepeatable() { return true; }
+    /** A customer whose order is stuck should not be left with a hold that nobody is sure of, and holds expire. */
+    @Override
+    public boolean isRepeatable() {
+        return true;
+    }
 }

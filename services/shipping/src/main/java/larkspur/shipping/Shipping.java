@@ -1,54 +1,64 @@
 package larkspur.shipping;
 
-import larkspur.events.CallRequest;
-import larkspur.events.Holds;
 import java.util.List;
 import java.util.Optional;
-import larkspur.events.OrderEvent;
-import larkspur.step.StepRules;
+import larkspur.events.CallRequest;
+import larkspur.events.Holds;
 import larkspur.events.Ledger.Effect;
 import larkspur.events.Operation.Result;
-import larkspur.rules.v1.Verdict;
-import larkspur.events.Operation;
-import larkspur.events.v1.Step;
-import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.OrderCancelled;
-import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
-import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.v1.Step;
+import larkspur.rules.v1.Verdict;
+import larkspur.step.StepRules;
 
 /**
  * Books a reserved order's shipment. A cancellation comes here first, wherever the order is stuck, so that money and goods
  * are released only once no booking exists or can appear.
  */
 public final class Shipping implements StepRules {
-@Override
-public Step step() { return Step.SHIPPING; }
+    @Override
+    public Step step() {
+        return Step.SHIPPING;
+    }
 
-@Override
-public Effect effect() { return Effect.BOOKING; }
+    @Override
+    public Effect effect() {
+        return Effect.BOOKING;
+    }
 
-@Override
-public void subscribe(Subscriptions events) {
-events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
-events.on(OrderConfirmed.class, (step, _) -> step.forget());
-events.on(OrderCancelled.class, (step, _) -> step.undo());
-}
+    @Override
+    public void subscribe(Subscriptions events) {
+        events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
+        events.on(OrderConfirmed.class, (step, _) -> step.forget());
+        events.on(OrderCancelled.class, (step, _) -> step.undo());
+    }
 
-@Override
-public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
-return switch (result) {
-case BOOKED -> Holds.hasExpired(request.holdExpiresAt(), now) ? new Unpaid() : new Succeeded(new ShipmentBooked(verdict.getReceipt()));
-case UNDELIVERABLE -> new Rejected(new Undeliverable());
-case UNBOOKED, NOTHING -> new Undone();
-default -> throw StepRules.foreign(result);
-};
-}
+    @Override
+    public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+        return switch (result) {
+            case BOOKED ->
+                Holds.hasExpired(request.holdExpiresAt(), now)
+                        ? new Unpaid()
+                        : new Succeeded(new ShipmentBooked(verdict.getReceipt()));
+            case UNDELIVERABLE -> new Rejected(new Undeliverable());
+            case UNBOOKED, NOTHING -> new Undone();
+            default -> throw StepRules.foreign(result);
+        };
+    }
 
-@Override
-public List<Class<? extends OrderEvent>> publishes() { return List.of(ShipmentBooked.class, Undeliverable.class, ShipmentCancelled.class); }
+    @Override
+    public List<Class<? extends OrderEvent>> publishes() {
+        return List.of(ShipmentBooked.class, Undeliverable.class, ShipmentCancelled.class);
+    }
 
-@Override
-public Optional<OrderEvent> undone() { return Optional.of(new ShipmentCancelled()); }
+    @Override
+    public Optional<OrderEvent> undone() {
+        return Optional.of(new ShipmentCancelled());
+    }
 }

@@ -1,17 +1,14 @@
 package larkspur.step;
 
-import larkspur.rules.CallKey;
-import larkspur.events.CallRequest;
 import java.util.Objects;
-import larkspur.rules.Transaction;
 import java.util.Optional;
+import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
-
-import larkspur.rules.Bytes;
-
 import larkspur.rules.Call;
+import larkspur.rules.CallKey;
+import larkspur.rules.Transaction;
 import larkspur.rules.v1.Verdict;
 
 /** Decides what becomes of a call when the providers may be ahead of the step that makes it. */
@@ -31,18 +28,18 @@ final class Reconciliation {
     record Overtaken() implements Finding {}
 
     private final Effect effect;
-private final String orderId;
+    private final String orderId;
     private final Ledger ledger;
     private final long now;
     private final int incarnation;
 
     Reconciliation(Effect effect, String orderId, Ledger ledger, Transaction tx) {
-this.effect = effect;
-this.orderId = orderId;
-this.ledger = ledger;
-this.now = tx.wallMillis();
-this.incarnation = tx.incarnation();
-}
+        this.effect = effect;
+        this.orderId = orderId;
+        this.ledger = ledger;
+        this.now = tx.wallMillis();
+        this.incarnation = tx.incarnation();
+    }
 
     /** @param ended whether the step has heard that the order has ended */
     Finding of(Call call, boolean ended) {
@@ -52,7 +49,11 @@ this.incarnation = tx.incarnation();
         }
         // The effect may have been made again under another key.
         String aim = Objects.requireNonNull(request.of()).text(orderId, effect.operation);
-CallRequest latest = ledger.made(effect).map(Verdict::getKey).filter(key -> !key.equals(aim)).map(key -> request.aimedAt(new CallKey(0, key))).orElse(request);
+        CallRequest latest = ledger.made(effect)
+                .map(Verdict::getKey)
+                .filter(key -> !key.equals(aim))
+                .map(key -> request.aimedAt(new CallKey(0, key)))
+                .orElse(request);
         if (call.operation() != effect.undo) {
             return madeOrDue(ledger.capture(), latest);
         }
@@ -75,7 +76,10 @@ CallRequest latest = ledger.made(effect).map(Verdict::getKey).filter(key -> !key
         }
         Ledger unknown = isHoldLive()
                 ? ledger
-                : ledger.only(verdict -> verdict.getKey().equals(call.key().text(orderId, effect.operation)) || CallKey.parse(verdict.getKey(), orderId, effect.operation).tries() >= call.key().tries());
+                : ledger.only(verdict -> verdict.getKey().equals(call.key().text(orderId, effect.operation))
+                        || CallKey.parse(verdict.getKey(), orderId, effect.operation)
+                                        .tries()
+                                >= call.key().tries());
         return madeOrDue(
                 unknown.outcome(effect)
                         .map(verdict -> verdict.toBuilder()
@@ -87,9 +91,7 @@ CallRequest latest = ledger.made(effect).map(Verdict::getKey).filter(key -> !key
     private Finding warehouseCall(CallRequest request) {
         return ledger.isCalledOff()
                 ? new Ended(ledger.isRenewalDeclined())
-                : madeOrDue(
-                        ledger.outcome(effect),
-                        request.withHoldUntil(ledger.holdExpiresAt()));
+                : madeOrDue(ledger.outcome(effect), request.withHoldUntil(ledger.holdExpiresAt()));
     }
 
     private boolean isHoldLive() {

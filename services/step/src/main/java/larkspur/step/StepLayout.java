@@ -2,20 +2,20 @@ package larkspur.step;
 
 import java.util.function.BiConsumer;
 import larkspur.events.CallFormat;
-import larkspur.rules.CallKey;
 import larkspur.events.CallRequest;
-import org.jspecify.annotations.Nullable;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
+import larkspur.rules.Call;
+import larkspur.rules.CallKey;
+import larkspur.rules.Layout;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
 import larkspur.rules.Rows;
-import larkspur.step.v1.StepRow;
 import larkspur.rules.Subject;
 import larkspur.rules.Table;
-import larkspur.rules.Call;
-import larkspur.rules.Layout;
+import larkspur.step.v1.StepRow;
 import larkspur.step.v1.StepRow.Phase;
+import org.jspecify.annotations.Nullable;
 
 /** A step's state as a record and as a row. */
 record StepLayout(Operation forward) implements Layout<StepState> {
@@ -35,7 +35,9 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         writeIfAny(state.parked(), CALLS::write, record);
         writeIfAny(state.refused(), CALLS::write, record);
         record.number(state.endedInReplay());
-        record.number(state.tries().forward()).number(state.tries().undo()).number(state.tries().capture());
+        record.number(state.tries().forward())
+                .number(state.tries().undo())
+                .number(state.tries().capture());
         record.number(state.incarnation());
     }
 
@@ -65,7 +67,10 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 row.hasCall() ? CALLS.load(subject, row.getCall()) : null,
                 row.hasRefused() ? CALLS.load(subject, row.getRefused()).withDoubt(row.getRefusedInDoubt()) : null,
                 row.getEndedInReplay(),
-                row.getTriesCount() == 0 ? StepState.Tries.NONE : new StepState.Tries(row.getTries(0), row.getTries(1), row.getTriesCount() > 2 ? row.getTries(2) : 0),
+                row.getTriesCount() == 0
+                        ? StepState.Tries.NONE
+                        : new StepState.Tries(
+                                row.getTries(0), row.getTries(1), row.getTriesCount() > 2 ? row.getTries(2) : 0),
                 row.getIncarnation());
     }
 
@@ -86,7 +91,9 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         StepRow.Builder row = StepRow.newBuilder()
                 .setPhase(state.phase())
                 .setEndedInReplay(state.endedInReplay())
-                .addTries(state.tries().forward()).addTries(state.tries().undo()).addTries(state.tries().capture())
+                .addTries(state.tries().forward())
+                .addTries(state.tries().undo())
+                .addTries(state.tries().capture())
                 .setIncarnation(state.incarnation());
         if (state.made() instanceof CallKey key) {
             row.setKey(key.text(new OrderRef(subject.key()).id(), forward));

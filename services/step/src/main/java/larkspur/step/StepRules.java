@@ -1,16 +1,16 @@
 package larkspur.step;
 
-import java.util.function.BiConsumer;
-import larkspur.events.CallRequest;
-import java.util.function.Function;
 import java.util.List;
-import larkspur.events.Operation;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import larkspur.events.CallRequest;
+import larkspur.events.Ledger.Effect;
+import larkspur.events.Operation;
+import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
 import larkspur.events.v1.Step;
 import larkspur.rules.v1.Verdict;
-import larkspur.events.Ledger.Effect;
-import larkspur.events.Operation.Result;
 
 /** What sets one step of the saga apart: the call it makes, what the answers mean, and what it does when the order ends. */
 public interface StepRules {

@@ -1,41 +1,41 @@
 package larkspur.step;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
 import com.google.protobuf.ByteString;
-import larkspur.events.CallFormat;
-import larkspur.events.CallRequest;
 import java.time.Duration;
-import larkspur.events.Events;
-import java.util.function.Function;
-import larkspur.events.Holds;
-import larkspur.events.Ledger;
+import java.util.ArrayList;
 import java.util.List;
-import larkspur.rules.Message;
-import larkspur.events.Operation;
 import java.util.Optional;
 import java.util.OptionalLong;
-import larkspur.events.OrderEvent;
-import larkspur.events.OrderWork;
-import larkspur.rules.v1.OutageClock;
-import larkspur.events.Reactions;
-import larkspur.events.v1.Reason;
 import java.util.Set;
-import larkspur.events.Steps;
-import larkspur.rules.Subject;
-import larkspur.rules.Transaction;
-import larkspur.rules.UnreadableException;
-import larkspur.rules.v1.Verdict;
-import larkspur.rules.Call;
-import larkspur.rules.Caller;
-import larkspur.rules.Layout;
-import larkspur.rules.v1.Envelope;
-import larkspur.events.OrderEvent.Replayed;
-import larkspur.events.OrderEvent.StepDelayed;
-import larkspur.events.OrderEvent.StepParked;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import larkspur.events.CallFormat;
+import larkspur.events.CallRequest;
+import larkspur.events.Events;
+import larkspur.events.Holds;
+import larkspur.events.Ledger;
+import larkspur.events.Operation;
+import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.FoundCalledOff;
 import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderWork;
+import larkspur.events.Reactions;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.rules.Call;
+import larkspur.rules.Caller;
+import larkspur.rules.Layout;
+import larkspur.rules.Message;
+import larkspur.rules.Subject;
+import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Envelope;
+import larkspur.rules.v1.OutageClock;
+import larkspur.rules.v1.Verdict;
 
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {
@@ -65,42 +65,62 @@ public final class StepService implements Caller {
     }
 
     @Override
-    public String name() { return Steps.service(rules.step()); }
+    public String name() {
+        return Steps.service(rules.step());
+    }
 
     @Override
-    public int number() { return rules.step().getNumber(); }
+    public int number() {
+        return rules.step().getNumber();
+    }
 
     @Override
     public Set<Integer> publishes() {
         List<Class<? extends OrderEvent>> events = new ArrayList<>(rules.publishes());
-        events.addAll(List.of(StepDelayed.class, StepParked.class, FollowUpParked.class, FoundCalledOff.class, OutageTicked.class));
+        events.addAll(List.of(
+                StepDelayed.class, StepParked.class, FollowUpParked.class, FoundCalledOff.class, OutageTicked.class));
         return Events.typesOf(events);
     }
 
     @Override
-    public Set<Integer> reactsTo() { return reactions.types(); }
+    public Set<Integer> reactsTo() {
+        return reactions.types();
+    }
 
     @Override
-    public Optional<Layout<?>> layout() { return Optional.of(layout); }
+    public Optional<Layout<?>> layout() {
+        return Optional.of(layout);
+    }
 
     @Override
-    public Operation forwardOperation() { return rules.effect().operation; }
+    public Operation forwardOperation() {
+        return rules.effect().operation;
+    }
 
     @Override
-    public List<Operation> followUpOperations() { return rules.followUps(); }
+    public List<Operation> followUpOperations() {
+        return rules.followUps();
+    }
 
     @Override
-    public Call.Format callFormat() { return CallFormat.ORDERS; }
+    public Call.Format callFormat() {
+        return CallFormat.ORDERS;
+    }
 
     @Override
-    public void onEvent(Transaction tx, Message event) { reactions.handle(tx, event); }
+    public void onEvent(Transaction tx, Message event) {
+        reactions.handle(tx, event);
+    }
 
     @Override
     public void onParked(Transaction tx, Message event, String error) {
         StepWork step = stepOf(OrderWork.on(tx, event));
         boolean holdsOrderUp = event.type() == startType
                 ? step.isNew()
-                : replayIn(event).filter(replay -> step.isToRenew(replay) || (replay.resumes() && (step.isParked() || hasParkedStart(tx, event)))).isPresent();
+                : replayIn(event)
+                        .filter(replay -> step.isToRenew(replay)
+                                || (replay.resumes() && (step.isParked() || hasParkedStart(tx, event))))
+                        .isPresent();
         if (holdsOrderUp) {
             step.announceParked(Reason.PROCESSING_ERROR, error);
         } else {
@@ -109,7 +129,9 @@ public final class StepService implements Caller {
     }
 
     @Override
-    public void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict) { stepOf(tx, subject, call).decide(call, verdict); }
+    public void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict) {
+        stepOf(tx, subject, call).decide(call, verdict);
+    }
 
     @Override
     public void onInvalid(Transaction tx, Subject subject, Call call, String error) {
@@ -118,20 +140,29 @@ public final class StepService implements Caller {
     }
 
     @Override
-    public void onUnusable(Transaction tx, Subject subject, Call call, String error) { parkForOperator(tx, subject, call.withDoubt(true), error); }
+    public void onUnusable(Transaction tx, Subject subject, Call call, String error) {
+        parkForOperator(tx, subject, call.withDoubt(true), error);
+    }
 
     @Override
-    public void onExpired(Transaction tx, Subject subject, Call call) { stepOf(tx, subject, call).expire(call); }
+    public void onExpired(Transaction tx, Subject subject, Call call) {
+        stepOf(tx, subject, call).expire(call);
+    }
 
     @Override
-    public Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts) { return stepOf(tx, subject, call).reconcile(call, new Ledger(verdicts)); }
+    public Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts) {
+        return stepOf(tx, subject, call).reconcile(call, new Ledger(verdicts));
+    }
 
     @Override
-    public void onAbandoned(Transaction tx, Subject subject, Call call, String error) { stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error); }
+    public void onAbandoned(Transaction tx, Subject subject, Call call, String error) {
+        stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error);
+    }
 
     @Override
     public void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
-        StepDelayed delay = new StepDelayed(rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis());
+        StepDelayed delay =
+                new StepDelayed(rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis());
         tx.publish(new Message(subject, call.replay(), false, delay));
     }
 
@@ -174,7 +205,11 @@ public final class StepService implements Caller {
         return tx.parked(event.subject().key()).stream().anyMatch(parked -> parked.getType() == startType);
     }
 
-    private StepWork stepOf(OrderWork work) { return new StepWork(rules, layout, work); }
+    private StepWork stepOf(OrderWork work) {
+        return new StepWork(rules, layout, work);
+    }
 
-    private StepWork stepOf(Transaction tx, Subject subject, Call call) { return stepOf(new OrderWork(tx, subject, call.replay(), false)); }
+    private StepWork stepOf(Transaction tx, Subject subject, Call call) {
+        return stepOf(new OrderWork(tx, subject, call.replay(), false));
+    }
 }

@@ -1,12 +1,12 @@
 package larkspur.step;
 
-import larkspur.rules.CallKey;
-import larkspur.events.CallRequest;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import larkspur.events.CallRequest;
 import larkspur.events.Operation;
 import larkspur.rules.Call;
+import larkspur.rules.CallKey;
 import larkspur.step.v1.StepRow.Phase;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a step remembers of an order until the order has ended. step.proto describes the phases.
@@ -17,7 +17,15 @@ import larkspur.step.v1.StepRow.Phase;
  * @param refused a follow-up that waits for an operator. It is in doubt if its answer could not be used
  * @param incarnation the store's, when this step last knew all that had been done for the order
  */
-record StepState(Phase phase, @Nullable CallKey made, @Nullable CallRequest request, @Nullable Call parked, @Nullable Call refused, int endedInReplay, Tries tries, int incarnation) {
+record StepState(
+        Phase phase,
+        @Nullable CallKey made,
+        @Nullable CallRequest request,
+        @Nullable Call parked,
+        @Nullable Call refused,
+        int endedInReplay,
+        Tries tries,
+        int incarnation) {
     /** How many keys each of a step's operations has had. No replay resets them. */
     record Tries(int forward, int undo, int capture) {
         static final Tries NONE = new Tries(0, 0, 0);

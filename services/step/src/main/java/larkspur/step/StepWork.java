@@ -1,30 +1,30 @@
 package larkspur.step;
 
-import larkspur.rules.CallKey;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
-import java.util.List;
-import larkspur.rules.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import larkspur.events.Operation;
-import java.util.Optional;
-import java.util.OptionalLong;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.FoundCalledOff;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderEvent.Replayed.Scope;
+import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
+import larkspur.rules.Call;
+import larkspur.rules.CallKey;
+import larkspur.rules.Message;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Verdict;
-import larkspur.rules.Call;
 import larkspur.step.v1.StepRow.Phase;
-import larkspur.events.OrderEvent.Replayed.Scope;
-import larkspur.events.OrderEvent.Replayed;
-import larkspur.events.OrderEvent.StepParked;
-import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One step's work on one order, within a transaction. It has at most one call under way, and ignores news that doesn't fit its phase.
@@ -115,7 +115,15 @@ public final class StepWork {
         switch (rules.outcome(operation.resultIn(verdict), verdict, request, tx.wallMillis())) {
             case StepRules.Succeeded(OrderEvent event) -> {
                 if (existing().phase() == Phase.CALLING) {
-                    save(new StepState(Phase.DONE, call.key(), rules.isRepeatable() ? request : null, null, null, 0, tries, incarnation()));
+                    save(new StepState(
+                            Phase.DONE,
+                            call.key(),
+                            rules.isRepeatable() ? request : null,
+                            null,
+                            null,
+                            0,
+                            tries,
+                            incarnation()));
                 } else {
                     remove();
                 }
@@ -127,7 +135,8 @@ public final class StepWork {
                 publish(replay, event);
             }
             case StepRules.Undone _ -> undone(true);
-            case StepRules.Refused _ -> refuse(call.withDoubt(false), operation.word() + " was answered " + verdict.getResult());
+            case StepRules.Refused _ ->
+                refuse(call.withDoubt(false), operation.word() + " was answered " + verdict.getResult());
         }
     }
 
@@ -137,23 +146,32 @@ public final class StepWork {
         String id = new OrderRef(subject.key()).id();
         Operation operation = Operation.of(call);
         boolean forward = operation == rules.effect().operation;
-        Reconciliation.Finding finding = new Reconciliation(rules.effect(), id, ledger, tx).of(call, isIn(Phase.FOLLOWING_UP));
-        // No key that the provider has seen may be used again. The forward count tells which of them this step knows, so it is
+        Reconciliation.Finding finding =
+                new Reconciliation(rules.effect(), id, ledger, tx).of(call, isIn(Phase.FOLLOWING_UP));
+        // No key that the provider has seen may be used again. The forward count tells which of them this step knows,
+        // so it is
         // raised only by the forward call's own look-up.
         for (Verdict verdict : ledger.verdicts()) {
             for (Operation each : forward ? rules.followUps() : List.<Operation>of()) {
-                tries = tries.atLeast(each, CallKey.parse(verdict.getKey(), id, each).tries());
+                tries = tries.atLeast(
+                        each, CallKey.parse(verdict.getKey(), id, each).tries());
             }
-            tries = tries.atLeast(operation, CallKey.parse(verdict.getKey(), id, operation).tries());
+            tries = tries.atLeast(
+                    operation, CallKey.parse(verdict.getKey(), id, operation).tries());
         }
         // An earlier hold may have been used at the warehouse, so the steps that follow must look too.
-        behind = !(forward && finding instanceof Reconciliation.Due && ledger.made(rules.effect()).isEmpty());
+        behind = !(forward
+                && finding instanceof Reconciliation.Due
+                && ledger.made(rules.effect()).isEmpty());
         switch (finding) {
             case Reconciliation.Due(CallRequest request) -> {
                 amend(existing().phase(), existing().parked(), existing().refused());
-                return Optional.of(asking(call, request).withKey(CallKey.after(tries.of(operation))).withDoubt(false));
+                return Optional.of(asking(call, request)
+                        .withKey(CallKey.after(tries.of(operation)))
+                        .withDoubt(false));
             }
-            case Reconciliation.Made(CallRequest request, Verdict verdict) -> decide(asking(call, request).withKey(new CallKey(call.key().tries(), verdict.getKey())), verdict);
+            case Reconciliation.Made(CallRequest request, Verdict verdict) ->
+                decide(asking(call, request).withKey(new CallKey(call.key().tries(), verdict.getKey())), verdict);
             case Reconciliation.Ended(boolean declined) -> {
                 enter(Phase.PARKED, call);
                 publish(replay, new FoundCalledOff(declined));
@@ -167,7 +185,10 @@ public final class StepWork {
         if (CallRequest.in(call).holdExpiresAt() == Holds.GONE) {
             park(call, Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED);
         } else {
-            park(call, Reason.HOLD_EXPIRED, "the hold on the card has expired or is about to; a replay authorizes again");
+            park(
+                    call,
+                    Reason.HOLD_EXPIRED,
+                    "the hold on the card has expired or is about to; a replay authorizes again");
         }
     }
 
@@ -190,7 +211,9 @@ public final class StepWork {
         if (current.phase() == Phase.REVERSING_TO_RESUME) {
             // The replay was waiting for this reversal, so the order is stuck again.
             amend(Phase.REVERSING, current.parked(), call);
-            publish(Math.max(replay, current.parkedCall().replay()), new StepParked(rules.step(), Reason.PROCESSING_ERROR, error, false));
+            publish(
+                    Math.max(replay, current.parkedCall().replay()),
+                    new StepParked(rules.step(), Reason.PROCESSING_ERROR, error, false));
         } else {
             amend(current.phase(), current.parked(), call);
             announceFollowUpParked(call.inDoubt() ? Reason.PROCESSING_ERROR : Reason.PROVIDER_REFUSED, error);
@@ -230,7 +253,8 @@ public final class StepWork {
     }
 
     void announceParked(Reason reason, String error) {
-        boolean clean = !behind && (state == null || (isIn(Phase.PARKED) && !state.parkedCall().inDoubt()));
+        boolean clean = !behind
+                && (state == null || (isIn(Phase.PARKED) && !state.parkedCall().inDoubt()));
         publish(replay, new StepParked(rules.step(), reason, error, clean));
     }
 
@@ -240,7 +264,8 @@ public final class StepWork {
 
     private void resume(Call parked, OptionalLong holdExpiresAt) {
         CallRequest request = CallRequest.in(parked);
-        Call again = asking(parked, request.withHoldUntil(holdExpiresAt.orElse(request.holdExpiresAt()))).inReplay(replay);
+        Call again = asking(parked, request.withHoldUntil(holdExpiresAt.orElse(request.holdExpiresAt())))
+                .inReplay(replay);
         if (isIn(Phase.PARKED)) {
             submit(again);
             enter(Phase.CALLING, null);
@@ -254,7 +279,9 @@ public final class StepWork {
             callUndo(done.madeKey());
             enter(Phase.REVERSING_TO_RESUME, newCall(rules.effect().operation, request.renewingIn(tx.incarnation())));
         } else {
-            announceParked(Reason.HOLD_EXPIRED, "version 0.1.0 kept no payment token to authorize again with; cancel the order");
+            announceParked(
+                    Reason.HOLD_EXPIRED,
+                    "version 0.1.0 kept no payment token to authorize again with; cancel the order");
         }
     }
 
@@ -284,7 +311,8 @@ public final class StepWork {
         } else if (current.phase() == Phase.REVERSING) {
             amend(Phase.PARKED, current.parked(), current.refused());
             if (certain) {
-                // This is news of the parked call. The undo may belong to a later replay, whose own call is yet to come.
+                // This is news of the parked call. The undo may belong to a later replay, whose own call is yet to
+                // come.
                 announceUndone(current.parkedCall().replay());
             }
         } else {
@@ -308,7 +336,14 @@ public final class StepWork {
     }
 
     private Call newCall(Operation operation, CallRequest request) {
-        return new Call(operation, request, CallKey.after(tries.of(operation)), replay, false, incarnation(), deadlineOf(request));
+        return new Call(
+                operation,
+                request,
+                CallKey.after(tries.of(operation)),
+                replay,
+                false,
+                incarnation(),
+                deadlineOf(request));
     }
 
     private Call asking(Call call, CallRequest request) {
@@ -351,7 +386,8 @@ public final class StepWork {
     /** Changes the phase and the calls that wait, and keeps the rest. */
     private void amend(Phase phase, @Nullable Call parked, @Nullable Call refused) {
         StepState was = existing();
-        save(new StepState(phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, incarnation()));
+        save(new StepState(
+                phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, incarnation()));
     }
 
     private void save(StepState next) {

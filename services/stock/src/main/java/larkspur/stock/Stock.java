@@ -1,48 +1,52 @@
 package larkspur.stock;
 
-import larkspur.events.CallRequest;
 import java.util.List;
-import larkspur.events.OrderEvent;
-import larkspur.step.StepRules;
+import larkspur.events.CallRequest;
 import larkspur.events.Ledger.Effect;
 import larkspur.events.Operation.Result;
-import larkspur.rules.v1.Verdict;
-import larkspur.events.Operation;
-import larkspur.events.v1.Step;
+import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.OrderConfirmed;
-import larkspur.events.OrderEvent.PaymentAuthorized;
-import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.OutOfStock;
-import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.OrderEvent.PaymentAuthorized;
 import larkspur.events.OrderEvent.ShipmentCancelled;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.v1.Step;
+import larkspur.rules.v1.Verdict;
+import larkspur.step.StepRules;
 
 /** Reserves an authorized order's goods, and gives them back if it won't be shipped. The warehouse owns the counts. */
 public final class Stock implements StepRules {
-@Override
-public Step step() { return Step.STOCK; }
+    @Override
+    public Step step() {
+        return Step.STOCK;
+    }
 
-@Override
-public Effect effect() { return Effect.RESERVATION; }
+    @Override
+    public Effect effect() {
+        return Effect.RESERVATION;
+    }
 
-@Override
-public void subscribe(Subscriptions events) {
-events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
-events.on(OrderConfirmed.class, (step, _) -> step.forget());
-events.on(Undeliverable.class, (step, _) -> step.undo());
-events.on(ShipmentCancelled.class, (step, _) -> step.undo());
-}
+    @Override
+    public void subscribe(Subscriptions events) {
+        events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
+        events.on(OrderConfirmed.class, (step, _) -> step.forget());
+        events.on(Undeliverable.class, (step, _) -> step.undo());
+        events.on(ShipmentCancelled.class, (step, _) -> step.undo());
+    }
 
-@Override
-public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
-return switch (result) {
-case RESERVED -> new Succeeded(new StockReserved(request.holdExpiresAt()));
-case OUT_OF_STOCK -> new Rejected(new OutOfStock());
-case RELEASED, NOTHING -> new Undone();
-default -> throw StepRules.foreign(result);
-};
-}
+    @Override
+    public Outcome outcome(Result result, Verdict verdict, CallRequest request, long now) {
+        return switch (result) {
+            case RESERVED -> new Succeeded(new StockReserved(request.holdExpiresAt()));
+            case OUT_OF_STOCK -> new Rejected(new OutOfStock());
+            case RELEASED, NOTHING -> new Undone();
+            default -> throw StepRules.foreign(result);
+        };
+    }
 
-@Override
-public List<Class<? extends OrderEvent>> publishes() { return List.of(StockReserved.class, OutOfStock.class); }
-
+    @Override
+    public List<Class<? extends OrderEvent>> publishes() {
+        return List.of(StockReserved.class, OutOfStock.class);
+    }
 }
