@@ -241,6 +241,9 @@
             <configuration>
               <protocVersion>${protobuf.version}</protocVersion>
               <ignoreProjectDependencies>true</ignoreProjectDependencies>
+              <!-- The class of a message that has been renamed would otherwise stay, and break the next build. -->
+              <incrementalCompilation>false</incrementalCompilation>
+              <cleanOutputDirectories>true</cleanOutputDirectories>
               <importPaths>
                 <importPath>${maven.multiModuleProjectDirectory}/events/src/main/protobuf</importPath>
                 <importPath>${maven.multiModuleProjectDirectory}/rules/src/main/protobuf</importPath>

@@ -1,7 +1,5 @@
 package larkspur.rules;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
@@ -41,7 +39,18 @@ public final class RecordWriter {
     }
 
     public RecordWriter text(String text) {
-        return text.isEmpty() ? number(0) : bytes(UnsafeByteOperations.unsafeWrap(text.getBytes(UTF_8)));
+        int start = end;
+        number(text.length()).reserve(text.length());
+        // Nearly all text is ASCII, which is its own encoding.
+        for (int index = 0; index < text.length(); index++) {
+            char letter = text.charAt(index);
+            if (letter > Byte.MAX_VALUE) {
+                end = start;
+                return bytes(ByteString.copyFromUtf8(text));
+            }
+            bytes[end++] = (byte) letter;
+        }
+        return this;
     }
 
     /** Good until the next write. */
