@@ -21,6 +21,9 @@ final class Head extends DefaultHttp2Headers {
     /** The fields of a larger head are not kept for comparing, so that many large heads can't each leave one behind. */
     private static final int MOST_KEPT_BYTES = 1 << 10;
 
+    /** Any number that long fits a long. */
+    private static final int MOST_DIGITS = 18;
+
     private @Nullable AsciiString method;
     private @Nullable AsciiString scheme;
     private @Nullable AsciiString path;
@@ -144,13 +147,20 @@ final class Head extends DefaultHttp2Headers {
         }
     }
 
-    /** Negative unless the text is digits only. */
+    /** Negative unless the text is digits only. Netty's parser takes signs, and divides to guard against overflow. */
     private static long digits(AsciiString text) {
-        try {
-            return text.isEmpty() || text.byteAt(0) < '0' ? -1 : text.parseLong();
-        } catch (NumberFormatException e) {
+        if (text.isEmpty() || text.length() > MOST_DIGITS) {
             return -1;
         }
+        long number = 0;
+        for (int i = 0; i < text.length(); i++) {
+            int digit = text.byteAt(i) - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            number = 10 * number + digit;
+        }
+        return number;
     }
 
     @SuppressWarnings("EnumOrdinal")

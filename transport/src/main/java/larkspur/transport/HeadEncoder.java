@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class HeadEncoder {
     /** A longer value's length takes more than a byte. */
     private static final int MAX_SHORT_VALUE_BYTES = 126;
-    /** A connection's heads share about a dozen fields. Two that share a slot are only slower. */
-    private static final int REFERENCE_SLOTS = 64;
+    /** A reference of one byte reaches 126 fields, of which a connection's heads use about a dozen. */
+    private static final int REFERENCE_SLOTS = 128;
     /** Holds an ordinary head. */
     private static final int USUAL_BYTES = 256;
 
@@ -81,11 +81,12 @@ final class HeadEncoder {
     }
 
     private void addRepeating(AsciiString name, AsciiString value) {
-        int slot = Math.floorMod(name.hashCode() ^ value.hashCode() >> Byte.SIZE, REFERENCE_SLOTS);
-        Reference known = references[slot];
-        if (known != null && known.value.equals(value) && known.name.equals(name)) {
-            append(known.encoded);
-            return;
+        int slot = (name.hashCode() ^ value.hashCode() >> Byte.SIZE) & (REFERENCE_SLOTS - 1);
+        for (Reference known; (known = references[slot]) != null; slot = (slot + 1) & (REFERENCE_SLOTS - 1)) {
+            if (known.value.equals(value) && known.name.equals(name)) {
+                append(known.encoded);
+                return;
+            }
         }
         byte[] field = encode(hpack, name, value);
         append(field, 0, field.length);
