@@ -6,18 +6,13 @@ import static io.netty.handler.codec.http2.Http2Exception.connectionError;
 import static io.netty.handler.codec.http2.Http2Exception.streamError;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
-import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
-import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
-import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
@@ -41,8 +36,6 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     // Bytes are consumed as they arrive, so a window bounds no memory. A wide one saves updates and stalls.
     private static final int STREAM_WINDOW_BYTES = 1 << 20;
     private static final int CONNECTION_WINDOW_BYTES = 64 << 20;
-    /** Where a frame's type lies in its header. The flags follow. */
-    private static final int TYPE_OFFSET = 3;
 
     final Channel channel;
     final StreamTable<T> streams = new StreamTable<>();
@@ -54,15 +47,14 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     int lastStreamId;
 
     private final boolean server;
-    private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader(new HeadDecoder(MAX_HEAD_BYTES));
-    private final Listener listener = new Listener();
-    private boolean prefaceRead;
+    private final Http2Reader reader;
     private boolean goodbyeSent;
     private int bytesToGiveBack;
 
     Http2Endpoint(boolean server, Channel channel, Outflow outflow) {
         this.server = server;
         this.channel = channel;
+        this.reader = new Http2Reader(server, new Listener());
         this.writer = new Http2Writer(outflow);
         this.flow = new FlowControl(channel, writer);
         outflow.beforeClose(() -> sayGoodbye(Http2Error.NO_ERROR));
@@ -117,7 +109,7 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     @Override
     protected final void decode(ChannelHandlerContext ctx, ByteBuf in, List<Object> out) {
         try {
-            if (!goodbyeSent && (prefaceRead || readPreface(in))) {
+            if (!goodbyeSent) {
                 readFrames(ctx, in);
             }
         } catch (Http2Exception error) {
@@ -231,29 +223,10 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
         goodbyeSent = true;
     }
 
-    /** Section 3.4: a client begins with a fixed text, and then both sides with their settings. */
-    private boolean readPreface(ByteBuf in) throws Http2Exception {
-        ByteBuf text = server ? Http2CodecUtil.connectionPrefaceBuf() : Unpooled.EMPTY_BUFFER;
-        int length = text.readableBytes();
-        if (!ByteBufUtil.equals(in, in.readerIndex(), text, 0, Math.min(length, in.readableBytes()))) {
-            throw connectionError(PROTOCOL_ERROR, "The preface is wrong");
-        }
-        int type = in.readerIndex() + length + TYPE_OFFSET;
-        if (type + 1 >= in.writerIndex()) {
-            return false;
-        }
-        if (in.getByte(type) != Http2FrameTypes.SETTINGS || (in.getByte(type + 1) & Http2Flags.ACK) != 0) {
-            throw connectionError(PROTOCOL_ERROR, "The first frame is not SETTINGS");
-        }
-        in.skipBytes(length);
-        prefaceRead = true;
-        return true;
-    }
-
     /** After an error of one stream the reader has skipped its frame, and the decoder calls again for the rest. */
     private void readFrames(ChannelHandlerContext ctx, ByteBuf in) throws Http2Exception {
         try {
-            reader.readFrame(ctx, in, listener);
+            reader.read(ctx, in);
         } catch (Http2Exception.StreamException error) {
             onStreamError(error);
         }

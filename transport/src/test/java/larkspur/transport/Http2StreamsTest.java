@@ -46,6 +46,8 @@ class Http2StreamsTest {
             an id below the last            | 1 5 5 828684, 1 5 3 828684                 | 5 | PROTOCOL_ERROR
             a push                          | 1 5 1 828684, 5 4 1 00000002828684         | 1 | PROTOCOL_ERROR
             a frame inside a head           | 1 1 1 8286, 0 1 1 00                       | 0 | PROTOCOL_ERROR
+            a continuation of nothing       | 1 5 1 828684, 9 4 1 90                     | 1 | PROTOCOL_ERROR
+            DATA on no stream               | 0 1 0 00                                   | 0 | PROTOCOL_ERROR
             a reference to nothing          | 1 5 1 ff00                                 | 0 | COMPRESSION_ERROR
             too wide a window               | 8 0 0 7fffffff                             | 0 | FLOW_CONTROL_ERROR
             a setting that overflows one    | 1 5 1 828684, 8 0 1 7fff0000, 4 0 0 000400010000 | 1 | FLOW_CONTROL_ERROR
@@ -132,6 +134,32 @@ class Http2StreamsTest {
             assertThat(server.dataBytes).isEqualTo(7);
             assertThat(late.join()).isInstanceOf(InDoubt.class);
             assertThat(((HttpResponse) patient.join()).status()).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aFrameThatIsTooLargeEndsTheConnection() throws IOException {
+        try (Socket socket = Rig.connect(rig.serve(handled::add).address().getPort())) {
+            Frames client = greet(socket);
+            client.roundTrip();
+            socket.getOutputStream().write(HexFormat.of().parseHex("004001000000000001"));
+            client.await(Frames.GOAWAY);
+
+            assertThat(client.payload).isEqualTo(Frames.ints(0, (int) Http2Error.FRAME_SIZE_ERROR.code()));
+        }
+    }
+
+    @Test
+    void aHeadInPiecesAndPaddedDataAreReadAmongPlainFrames() throws IOException {
+        try (Socket socket = Rig.connect(rig.serve(handled::add).address().getPort())) {
+            Frames client = greet(socket);
+            write(client, "1 0 1 82, 9 0 1 86, 9 4 1 84, 1 5 3 828685, 0 8 1 02610000, 99 0 1 00, 0 1 1 62");
+            client.roundTrip();
+
+            assertThat(handled)
+                    .map(exchange -> exchange.request().path()
+                            + new String(exchange.request().body(), UTF_8))
+                    .containsExactly("/index.html", "/ab");
         }
     }
 
