@@ -26,7 +26,7 @@ public record CallKey(int tries, String given) {
         return new CallKey(record.count(), record.text());
     }
 
-    /** @param reference the subject's name at the provider */
+    /** The key as it is sent, for the subject that the provider knows by this reference. */
     public String text(String reference, Call.Operation operation) {
         return given.isEmpty() ? reference + '-' + operation.word() + TRY + tries : given;
     }

@@ -47,7 +47,7 @@ public final class Outbox {
         this.committed = last();
     }
 
-    /** @param neighbours the inboxes of the services that share this store's log, by name */
+    /** Starts a relay to each subscriber. The neighbours are the inboxes of those that share this store's log, by name. */
     public void connect(Map<String, Inbox> neighbours) {
         for (Service subscriber : subscribers) {
             relays.add(new Relay(store, this, router, subscriber, neighbours.get(subscriber.name())));

@@ -165,7 +165,8 @@ public final class Slots {
 
     private void spill(Slot slot) {
         for (int service = 0; service < tenants.length; service++) {
-            if (slot.holds(service) && tenants[service] instanceof Tenant tenant) {
+            Tenant tenant = tenants[service];
+            if (tenant != null && slot.holds(service)) {
                 tenant.layout.store(tenant.rows, slot, slot.states[service], (slot.loaded & 1 << service) != 0);
                 slot.states[service] = null;
             }

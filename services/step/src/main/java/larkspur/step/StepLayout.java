@@ -95,16 +95,20 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 .addTries(state.tries().undo())
                 .addTries(state.tries().capture())
                 .setIncarnation(state.incarnation());
-        if (state.made() instanceof CallKey key) {
+        CallKey key = state.made();
+        if (key != null) {
             row.setKey(key.text(new OrderRef(subject.key()).id(), forward));
         }
-        if (state.request() instanceof CallRequest request) {
+        CallRequest request = state.request();
+        if (request != null) {
             row.setRequest(CallFormat.storeRequest(subject, forward, request));
         }
-        if (state.parked() instanceof Call call) {
+        Call call = state.parked();
+        if (call != null) {
             row.setCall(CALLS.store(subject, call));
         }
-        if (state.refused() instanceof Call call) {
+        Call call = state.refused();
+        if (call != null) {
             row.setRefused(CALLS.store(subject, call)).setRefusedInDoubt(call.inDoubt());
         }
         return row.build();

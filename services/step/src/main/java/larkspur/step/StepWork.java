@@ -275,7 +275,8 @@ public final class StepWork {
     }
 
     private void renew(StepState done) {
-        if (done.request() instanceof CallRequest request) {
+        CallRequest request = done.request();
+        if (request != null) {
             callUndo(done.madeKey());
             enter(Phase.REVERSING_TO_RESUME, newCall(rules.effect().operation, request.renewingIn(tx.incarnation())));
         } else {
@@ -326,7 +327,8 @@ public final class StepWork {
     }
 
     private void retryRefused(StepState current) {
-        if (current.refused() instanceof Call refused) {
+        Call refused = current.refused();
+        if (refused != null) {
             submit((refused.inDoubt() ? refused : refused.withNextKey()).inReplay(replay));
         }
     }
