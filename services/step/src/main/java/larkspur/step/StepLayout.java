@@ -107,9 +107,9 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         if (call != null) {
             row.setCall(CALLS.store(subject, call));
         }
-        Call call = state.refused();
-        if (call != null) {
-            row.setRefused(CALLS.store(subject, call)).setRefusedInDoubt(call.inDoubt());
+        Call refused = state.refused();
+        if (refused != null) {
+            row.setRefused(CALLS.store(subject, refused)).setRefusedInDoubt(refused.inDoubt());
         }
         return row.build();
     }
