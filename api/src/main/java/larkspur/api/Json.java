@@ -18,7 +18,6 @@ import tools.jackson.core.util.JsonRecyclerPools;
 final class Json {
     static final JsonFactory FACTORY = JsonFactory.builder()
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .rootValueSeparator((String) null)
             .build();
 
     static final Headers HEADERS = Headers.of("content-type", "application/json", "cache-control", "no-store");

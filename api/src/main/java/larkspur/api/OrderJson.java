@@ -1,10 +1,10 @@
 package larkspur.api;
 
-import static larkspur.api.JsonBuffer.fragment;
+import static larkspur.events.JsonBuffer.fragment;
 
 import java.util.stream.Stream;
-import larkspur.events.PackedBasket;
-import larkspur.events.PackedBasket.Text;
+import larkspur.events.BasketJson;
+import larkspur.events.JsonBuffer;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
@@ -33,18 +33,9 @@ final class OrderJson {
     private static final byte[] TOTAL = fragment(",'total':");
     private static final byte[] CURRENCY = fragment(",'currency':");
     private static final byte[] ACCEPTED_AT = fragment(",'accepted_at':");
-    private static final byte[] LINES = fragment(",'lines':[");
-    private static final byte[] SKU = fragment("{'sku':");
-    private static final byte[] QUANTITY = fragment(",'quantity':");
-    private static final byte[] UNIT_PRICE = fragment(",'unit_price':");
-    private static final byte[] SHIP_TO_NAME = fragment("],'ship_to':{'name':");
-    private static final byte[] LINE1 = fragment(",'line1':");
-    private static final byte[] LINE2 = fragment(",'line2':");
-    private static final byte[] CITY = fragment(",'city':");
-    private static final byte[] REGION = fragment(",'region':");
-    private static final byte[] POSTAL_CODE = fragment(",'postal_code':");
-    private static final byte[] COUNTRY = fragment(",'country':");
-    private static final byte[] HISTORY = fragment("},'history':[");
+    private static final byte[] LINES = fragment(",'lines':");
+    private static final byte[] SHIP_TO = fragment(",'ship_to':");
+    private static final byte[] HISTORY = fragment(",'history':[");
     private static final Words<Step> ENTRY_STEP = new Words<>(Step.class, "{'step':");
     private static final Words<Outcome> OUTCOME = new Words<>(Outcome.class, ",'outcome':");
     private static final byte[] AT = fragment(",'at':");
@@ -57,8 +48,7 @@ final class OrderJson {
     private final BodyBytes body = new BodyBytes();
     private final JsonBuffer json = new JsonBuffer();
     private final Times times = new Times();
-    private final PackedBasket basket = new PackedBasket();
-    private final PackedBasket.Sink utf8 = json::string;
+    private final BasketJson basket = new BasketJson(json);
 
     /** Empty the result before the next call. */
     BodyBytes of(Order order) {
@@ -93,41 +83,14 @@ final class OrderJson {
         json.raw(REASON.of(order.getReason())).raw(HOLD.of(order.getHold())).raw(CHARGE.of(order.getCharge()));
         json.raw(TRACKING_NUMBER).stringOrNull(order.getTrackingNumber());
         json.raw(TOTAL).number(order.getTotal());
-        copy(CURRENCY, Text.CURRENCY);
+        json.raw(CURRENCY);
+        basket.currency();
         times.write(json.raw(ACCEPTED_AT), order.getAcceptedAt());
-        lines();
-        address();
-        history(order);
-    }
-
-    private void lines() {
         json.raw(LINES);
-        for (int i = 0; i < basket.lines(); i++) {
-            json.beforeEntry(i).raw(SKU);
-            basket.sku(i, utf8);
-            json.raw(QUANTITY).number(basket.quantity(i));
-            json.raw(UNIT_PRICE).number(basket.unitPrice(i)).raw('}');
-        }
-    }
-
-    /** The optional parts are left out rather than null, so that the address equals the one that was sent. */
-    private void address() {
-        copy(SHIP_TO_NAME, Text.NAME);
-        copy(LINE1, Text.LINE1);
-        if (basket.has(Text.LINE2)) {
-            copy(LINE2, Text.LINE2);
-        }
-        copy(CITY, Text.CITY);
-        if (basket.has(Text.REGION)) {
-            copy(REGION, Text.REGION);
-        }
-        copy(POSTAL_CODE, Text.POSTAL_CODE);
-        copy(COUNTRY, Text.COUNTRY);
-    }
-
-    private void copy(byte[] before, Text text) {
-        json.raw(before);
-        basket.give(text, utf8);
+        basket.lines(true);
+        json.raw(SHIP_TO);
+        basket.address();
+        history(order);
     }
 
     private void history(Order order) {

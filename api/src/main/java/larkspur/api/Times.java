@@ -3,6 +3,7 @@ package larkspur.api;
 import com.ethlo.time.ITU;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import larkspur.events.JsonBuffer;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes times in RFC 3339, to the millisecond. The calendar is consulted only when the day differs from the last. */

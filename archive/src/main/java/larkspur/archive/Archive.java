@@ -78,19 +78,12 @@ public final class Archive {
     }
 
     /**
-     * Returns what passes intake's reply on, with whatever it needs from the archive.
+     * Passes on a reply that has a look-up, with what it needs from the archive.
      *
-     * @param wait how long a read may wait for a change, from now
+     * @param waitUntilNanos until when a read may wait for a change
      */
-    public Consumer<Reply> completing(int shard, Request request, Duration wait, Consumer<Reply> then) {
-        long waitUntilNanos = loop.nanoTime() + wait.toNanos();
-        return reply -> complete(shard, request, waitUntilNanos, reply, then);
-    }
-
-    private void complete(int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
-        if (!reply.hasLookup()) {
-            then.accept(reply);
-        } else if (reader == null) {
+    public void complete(int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
+        if (reader == null) {
             reads.complain("the cluster has an archive, and this node was started without --archive");
             then.accept(UNAVAILABLE);
         } else {

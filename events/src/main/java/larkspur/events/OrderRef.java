@@ -1,6 +1,8 @@
 package larkspur.events;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -8,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
-import java.util.zip.CRC32;
 import larkspur.platform.Buckets;
 import larkspur.rules.Bytes;
 
@@ -23,7 +24,9 @@ public record OrderRef(ByteString key) {
     private static final int BUCKET_DIGITS = 2 * Short.BYTES;
     private static final int ID_LENGTH = ID_PREFIX.length() + STAMP_DIGITS + BUCKET_DIGITS;
     private static final int HASH_BYTES = 4;
-    private static final HexFormat HEX = HexFormat.of();
+    private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(US_ASCII);
+    /** ASCII's digits have it too. */
+    private static final int LOWER_CASE_BIT = 0x20;
 
     public static OrderRef of(String customer, long stamp) {
         return new OrderRef(UnsafeByteOperations.unsafeWrap(
@@ -36,8 +39,9 @@ public record OrderRef(ByteString key) {
             return Optional.empty();
         }
         for (int index = ID_PREFIX.length(); index < ID_LENGTH; index++) {
+            // A table has no branch to mispredict between digits and letters.
             char digit = id.charAt(index);
-            if ((digit < '0' || digit > '9') && (digit < 'a' || digit > 'f')) {
+            if (!HexFormat.isHexDigit(digit) || (digit & LOWER_CASE_BIT) == 0) {
                 return Optional.empty();
             }
         }
@@ -55,12 +59,9 @@ public record OrderRef(ByteString key) {
     }
 
     private static ByteBuffer startKey(String customer, int moreBytes) {
-        byte[] name = customer.getBytes(US_ASCII);
-        CRC32 hash = new CRC32();
-        hash.update(name);
+        byte[] name = customer.getBytes(UTF_8);
         return ByteBuffer.allocate(HASH_BYTES + name.length + 1 + moreBytes)
-                .putShort((short) Buckets.of(customer))
-                .putShort((short) (hash.getValue() / Buckets.COUNT))
+                .putInt(Integer.rotateLeft(Buckets.hashOf(name), Short.SIZE))
                 .put(name)
                 .put((byte) 0);
     }
@@ -69,12 +70,12 @@ public record OrderRef(ByteString key) {
         byte[] id = Arrays.copyOf(ID_PREFIX_BYTES, ID_LENGTH);
         writeHex(id, ID_PREFIX.length(), STAMP_DIGITS, stamp());
         writeHex(id, ID_PREFIX.length() + STAMP_DIGITS, BUCKET_DIGITS, bucket());
-        return new String(id, US_ASCII);
+        return new String(id, ISO_8859_1);
     }
 
     private static void writeHex(byte[] text, int at, int digits, long number) {
         for (int digit = 0; digit < digits; digit++) {
-            text[at + digit] = (byte) HEX.toLowHexDigit((int) (number >>> (4 * (digits - 1 - digit))));
+            text[at + digit] = HEX_DIGITS[(int) (number >>> (4 * (digits - 1 - digit))) & 0xf];
         }
     }
 
@@ -83,7 +84,11 @@ public record OrderRef(ByteString key) {
     }
 
     public String customer() {
-        return key.substring(HASH_BYTES, key.size() - Long.BYTES - 1).toStringUtf8();
+        return new String(customerUtf8(), UTF_8);
+    }
+
+    public byte[] customerUtf8() {
+        return key.substring(HASH_BYTES, key.size() - Long.BYTES - 1).toByteArray();
     }
 
     public long stamp() {

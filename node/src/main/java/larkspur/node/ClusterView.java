@@ -14,6 +14,7 @@ import larkspur.directory.v1.Command;
 import larkspur.intake.Intake;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.replication.StoreId;
 import larkspur.saga.Saga;
@@ -23,6 +24,7 @@ import larkspur.saga.routing.Requests;
 /** Connects the API to the runtime. */
 record ClusterView(
         int self,
+        Loop loop,
         Directory directory,
         Topologies topologies,
         Placement placement,
@@ -47,11 +49,20 @@ record ClusterView(
 
     @Override
     public void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback) {
+        long waitUntilNanos = wait.isZero() ? 0 : loop.nanoTime() + wait.toNanos();
         intake.ask(
                 shard,
                 request,
                 wait,
-                archive.completing(shard, request, wait, whole -> callback.accept(new Answered(whole))),
+                reply -> {
+                    if (reply.hasLookup()) {
+                        long untilNanos = wait.isZero() ? loop.nanoTime() : waitUntilNanos;
+                        archive.complete(
+                                shard, request, untilNanos, reply, whole -> callback.accept(new Answered(whole)));
+                    } else {
+                        callback.accept(new Answered(reply));
+                    }
+                },
                 failure -> callback.accept(
                         switch (failure) {
                             case OVERLOADED -> Undecided.OVERLOADED;

@@ -115,7 +115,15 @@ public record Node(
         Reports reports =
                 new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate), feed::trouble);
         Cluster cluster = new ClusterView(
-                own.id(), directory, new Topologies(directory.atlas()), placement, saga, requests, archive, reports);
+                own.id(),
+                world.loop(),
+                directory,
+                new Topologies(directory.atlas()),
+                placement,
+                saga,
+                requests,
+                archive,
+                reports);
         directory.start(saga::lead);
         return new Node(cluster, directory, archive, stores, requests);
     }

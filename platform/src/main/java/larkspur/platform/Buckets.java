@@ -12,9 +12,14 @@ public final class Buckets {
 
     /** The low 16 bits of the id's CRC-32, which every language has. */
     public static int of(String customer) {
+        return hashOf(customer.getBytes(UTF_8)) & (COUNT - 1);
+    }
+
+    /** The whole CRC-32, of which the bucket is a part. */
+    public static int hashOf(byte[] customerUtf8) {
         CRC32 crc = new CRC32();
-        crc.update(customer.getBytes(UTF_8));
-        return (int) (crc.getValue() % COUNT);
+        crc.update(customerUtf8);
+        return (int) crc.getValue();
     }
 
     public static int shardOf(int bucket, int shards) {

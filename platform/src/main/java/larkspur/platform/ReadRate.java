@@ -19,6 +19,10 @@ public final class ReadRate {
     private final long originNanos;
     private final ByCustomer paidOffAt = new ByCustomer();
     private long nodePaidOffAt;
+    /** When the last of all debts is paid off. */
+    private long allPaidOffAt;
+    /** Debts only shrink until the next charge, so if none was large then, neither the clock nor the customer's need be read. */
+    private boolean lightlyUsed = true;
 
     public ReadRate(Loop loop) {
         this.loop = loop;
@@ -27,6 +31,9 @@ public final class ReadRate {
 
     /** Whether to start on a customer's read. A node that is halfway to its own limit serves only those with no debt. */
     public boolean allows(String customer) {
+        if (lightlyUsed) {
+            return true;
+        }
         long now = now();
         return nodePaidOffAt - now > MOST_DEBT_NANOS / 2
                 ? paidOffAt.get(customer) <= now
@@ -39,12 +46,15 @@ public final class ReadRate {
             return true;
         }
         long now = now();
-        paidOffAt.raiseTo(customer, Math.max(now, paidOffAt.get(customer)) + bytes * CUSTOMER_NANOS_A_BYTE);
-        if (nodePaidOffAt - now > MOST_DEBT_NANOS) {
-            return false;
+        long customerPaidOffAt = Math.max(now, paidOffAt.get(customer)) + bytes * CUSTOMER_NANOS_A_BYTE;
+        paidOffAt.raiseTo(customer, customerPaidOffAt);
+        boolean allowed = nodePaidOffAt - now <= MOST_DEBT_NANOS;
+        if (allowed) {
+            nodePaidOffAt = Math.max(now, nodePaidOffAt) + bytes * NODE_NANOS_A_BYTE;
         }
-        nodePaidOffAt = Math.max(now, nodePaidOffAt) + bytes * NODE_NANOS_A_BYTE;
-        return true;
+        allPaidOffAt = Math.max(allPaidOffAt, Math.max(customerPaidOffAt, nodePaidOffAt));
+        lightlyUsed = allPaidOffAt - now <= MOST_DEBT_NANOS / 2;
+        return allowed;
     }
 
     private long now() {

@@ -20,9 +20,14 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Reads providers' answers. One that can't be read in full leaves the call in doubt. Unknown fields are passed over. */
 final class Verdicts {
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
     private static final Answer UNREADABLE = new Provider.InDoubt("the answer can't be read");
 
     /** Longer than a result alone, and shorter than one with a time. */
@@ -173,7 +178,7 @@ final class Verdicts {
     }
 
     private static Answer whole(byte[] json, Function<JsonParser, Answer> reading) {
-        try (JsonParser parser = CallBodies.JSON.createParser(ObjectReadContext.empty(), json)) {
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
             parser.nextToken();
             Answer answer = reading.apply(parser);
             return parser.nextToken() == null ? answer : UNREADABLE;

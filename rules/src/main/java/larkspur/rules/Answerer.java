@@ -21,6 +21,16 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
         return "";
     }
 
+    /** How much work it brings, in bytes. A service can spare a request that is served where it came in from being measured. */
+    default int weightOf(Q request) {
+        return request.getSerializedSize();
+    }
+
+    /** The same for a reply. It may be too high as long as it stays small. */
+    default int sizeOf(R reply) {
+        return reply.getSerializedSize();
+    }
+
     Parser<Q> requests();
 
     Parser<R> replies();

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
@@ -14,6 +13,7 @@ import larkspur.platform.ReadRate;
 import larkspur.replication.StoreId;
 import larkspur.rules.Answerer;
 import larkspur.saga.flow.Admission;
+import larkspur.saga.flow.Backpressure;
 import larkspur.saga.transactions.OpenTransaction;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Surroundings;
@@ -26,6 +26,13 @@ import org.jspecify.annotations.Nullable;
  * and a majority has confirmed that this node still led after the request came. A deposed leader stays silent.
  */
 public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
+
+    /** Hears how a request ended, on this node or for another. */
+    interface Requester<R> {
+        void reply(int term, R reply);
+
+        void trouble(Trouble trouble);
+    }
 
     /** An allowance for the question, the watch and the timer of a request that waits for a change. */
     private static final int WAIT_BYTES = 768;
@@ -55,19 +62,22 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         this.admission = admission;
     }
 
-    void serve(StoreId id, Q request, long waitNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
+    /** The term is only handed back with the reply. */
+    void serve(StoreId id, Q request, int term, long waitNanos, Requester<R> requester) {
         while (!holding.isEmpty() && holding.element().isOver()) {
             holding.remove().release();
         }
         ServiceStore store = stores.apply(id);
         if (store == null) {
-            onTrouble.accept(Trouble.NOT_LEADER);
-        } else if (!admits(store, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
-            onTrouble.accept(Trouble.OVERLOADED);
+            requester.trouble(Trouble.NOT_LEADER);
+            return;
+        }
+        Backpressure backpressure = store.backpressureOn(service.weightOf(request));
+        if (!admits(backpressure, request) || (waitNanos > 0 && waitingCount >= Requests.MOST_WAITING)) {
+            requester.trouble(Trouble.OVERLOADED);
         } else {
             // Even a read may write, and its reply would wait for the same commits anyway.
-            store.backpressureOn(request)
-                    .whenRoom(new Visit(store, request, loop.nanoTime() + waitNanos, onReply, onTrouble));
+            backpressure.whenRoom(new Visit(store, request, term, waitNanos, requester));
         }
     }
 
@@ -81,11 +91,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 && !forwarded.computeIfAbsent(store, _ -> new ForwardedWrites()).add(question);
     }
 
-    private boolean admits(ServiceStore store, Q request) {
+    private boolean admits(Backpressure backpressure, Q request) {
         if (!service.isSheddable(request)) {
             return true;
         }
-        boolean room = !store.backpressureOn(request).isBackedUp() && admission.hasRoom();
+        boolean room = !backpressure.isBackedUp() && admission.hasRoom();
         if (room) {
             admission.take();
         }
@@ -96,19 +106,21 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private final ServiceStore store;
         private final Q request;
         private final long waitUntilNanos;
-        private final Consumer<R> onReply;
-        private final Consumer<Trouble> onTrouble;
+        private final boolean mayWait;
+        private final int term;
+        private final Requester<R> requester;
         private final String reader;
         private Loop.@Nullable Timer timer;
         private int heldBytes;
 
-        Visit(ServiceStore store, Q request, long waitUntilNanos, Consumer<R> onReply, Consumer<Trouble> onTrouble) {
+        Visit(ServiceStore store, Q request, int term, long waitNanos, Requester<R> requester) {
             this.store = store;
             this.request = request;
             this.reader = service.readerOf(request);
-            this.waitUntilNanos = waitUntilNanos;
-            this.onReply = onReply;
-            this.onTrouble = onTrouble;
+            this.mayWait = waitNanos > 0;
+            this.waitUntilNanos = mayWait ? loop.nanoTime() + waitNanos : 0;
+            this.term = term;
+            this.requester = requester;
         }
 
         @Override
@@ -122,17 +134,17 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 return;
             }
             if (!reader.isEmpty() && !rate.allows(reader)) {
-                onTrouble.accept(Trouble.OVERLOADED);
+                requester.trouble(Trouble.OVERLOADED);
             } else if (store.attempt(this::answer) != null) {
-                onTrouble.accept(Trouble.FAILED);
+                requester.trouble(Trouble.FAILED);
             }
         }
 
         private void answer(OpenTransaction tx) {
             R reply = service.answer(tx, request);
-            long waitNanos = tx.awaited().isEmpty() ? 0 : waitUntilNanos - loop.nanoTime();
-            if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(reply.getSerializedSize()))) {
-                onTrouble.accept(Trouble.OVERLOADED);
+            long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
+            if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply)))) {
+                requester.trouble(Trouble.OVERLOADED);
             } else if (waitNanos > 0) {
                 waitingCount++;
                 timer = loop.schedule(
@@ -141,7 +153,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
                 store.whenConfirmed(() -> {
                     release();
-                    onReply.accept(reply);
+                    requester.reply(term, reply);
                 });
             }
         }

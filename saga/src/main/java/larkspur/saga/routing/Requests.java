@@ -4,11 +4,9 @@ import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
@@ -119,39 +117,32 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     public void stopWaiting() {
         stopping = true;
         for (Route route : List.copyOf(routes.values())) {
-            List.copyOf(route.waiting.values()).forEach(Pending::sendAgain);
+            route.waiting.toList().forEach(Pending::sendAgain);
         }
     }
 
     public void serve(int fromNode, StoreId store, Question question) {
-        Consumer<Response.Builder> respond = response -> router.send(
-                fromNode,
-                store,
-                SagaMessage.newBuilder()
-                        .setResponse(response.setId(question.getId()).setTerm(question.getTerm())));
+        RemoteRequester requester = new RemoteRequester(fromNode, store, question.getId(), question.getTerm());
         if (question.hasTerm() && !leads(store, question.getTerm())) {
-            respond.accept(Response.newBuilder().setTrouble(Trouble.NOT_LEADER));
-            return;
+            requester.trouble(Trouble.NOT_LEADER);
+        } else if (!question.hasTerm() || !server.isRepeat(store, question)) {
+            server.serve(
+                    store,
+                    Bytes.decode(service.requests(), question.getRequest()),
+                    question.getTerm(),
+                    Duration.ofMillis(question.getWaitMillis()).toNanos(),
+                    requester);
         }
-        if (question.hasTerm() && server.isRepeat(store, question)) {
-            return;
-        }
-        server.serve(
-                store,
-                Bytes.decode(service.requests(), question.getRequest()),
-                Duration.ofMillis(question.getWaitMillis()).toNanos(),
-                reply -> respond.accept(Response.newBuilder().setReply(reply.toByteString())),
-                trouble -> respond.accept(Response.newBuilder().setTrouble(trouble)));
     }
 
     public void take(int shard, Response response) {
         Route route = routes.get(shard);
-        Pending pending = route == null ? null : route.find(response.getId());
+        Pending pending = route == null ? null : route.forwarded.get(response.getId());
         if (pending == null || !pending.heeds(response.getTerm())) {
             return;
         }
         if (response.hasReply()) {
-            pending.reply(Bytes.decode(service.replies(), response.getReply()));
+            pending.reply(response.getTerm(), Bytes.decode(service.replies(), response.getReply()));
         } else {
             pending.trouble(response.getTrouble());
         }
@@ -176,13 +167,38 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         return leader.node() == world.node() && leader.term() == term;
     }
 
+    /** The node that forwarded a request. */
+    private final class RemoteRequester implements RequestServer.Requester<R> {
+        private final int node;
+        private final StoreId store;
+        private final Response.Builder response;
+
+        RemoteRequester(int node, StoreId store, long id, int term) {
+            this.node = node;
+            this.store = store;
+            this.response = Response.newBuilder().setId(id).setTerm(term);
+        }
+
+        @Override
+        public void reply(int term, R reply) {
+            router.send(node, store, SagaMessage.newBuilder().setResponse(response.setReply(reply.toByteString())));
+        }
+
+        @Override
+        public void trouble(Trouble trouble) {
+            router.send(node, store, SagaMessage.newBuilder().setResponse(response.setTrouble(trouble)));
+        }
+    }
+
     /** The requests on their way to one shard, and the leader that they were sent to. */
     private final class Route {
         final StoreId store;
         /** Oldest first. All have the same patience, so the sweep stands in for a timer for each. */
-        final SequencedMap<Long, Pending> hurried = new LinkedHashMap<>();
+        final IntrusiveList<Pending> hurried = new IntrusiveList<>();
         /** Those that may wait for a change, and have timers. */
-        final Map<Long, Pending> waiting = new LinkedHashMap<>();
+        final IntrusiveList<Pending> waiting = new IntrusiveList<>();
+        /** Those of either kind that have been sent as messages, by id. */
+        final Map<Long, Pending> forwarded = new HashMap<>();
 
         final List<Pending> turnedAway = new ArrayList<>();
         Leadership leader;
@@ -213,18 +229,12 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 }
             }
             request.count(1);
-            request.list().put(request.id, request);
+            request.list().addLast(request);
             request.send();
         }
 
-        @Nullable
-        Pending find(long id) {
-            Pending request = hurried.get(id);
-            return request != null ? request : waiting.get(id);
-        }
-
         private List<Pending> all() {
-            return Stream.concat(hurried.values().stream(), waiting.values().stream())
+            return Stream.concat(hurried.toList().stream(), waiting.toList().stream())
                     .toList();
         }
 
@@ -235,8 +245,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
             inTouchNanos += Math.min(stalledNanos, loop.nanoTime() - inTouchNanos);
             leaderInTouchNanos += Math.min(stalledNanos, loop.nanoTime() - leaderInTouchNanos);
-            while (!hurried.isEmpty() && hurried.firstEntry().getValue().isOverdue()) {
-                hurried.firstEntry().getValue().fail(Failure.UNAVAILABLE);
+            for (Pending oldest = hurried.first(); oldest != null && oldest.isOverdue(); oldest = hurried.first()) {
+                oldest.fail(Failure.UNAVAILABLE);
             }
             if (!router.isUnanswered(store)) {
                 inTouchNanos = loop.nanoTime();
@@ -262,7 +272,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         }
     }
 
-    private final class Pending {
+    private final class Pending extends IntrusiveList.Element<Pending> implements RequestServer.Requester<R> {
         final long id = ++lastId;
         private final long askedNanos = loop.nanoTime();
         private final Route route;
@@ -276,6 +286,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private int latestTerm = 1;
 
         private boolean mayHaveBeenServed;
+        private boolean wasForwarded;
         private boolean finished;
 
         Pending(Route route, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
@@ -288,7 +299,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             this.deadline = wait.isZero() ? null : loop.schedule(PATIENCE.plus(wait), () -> fail(Failure.UNAVAILABLE));
         }
 
-        Map<Long, Pending> list() {
+        IntrusiveList<Pending> list() {
             return deadline == null ? route.hurried : route.waiting;
         }
 
@@ -314,17 +325,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             mayHaveBeenServed = true;
             long waitNanos = waitUntilNanos == 0 || stopping ? 0 : Math.max(0, waitUntilNanos - loop.nanoTime());
             if (route.leader.node() == world.node() && (!writes || leads(route.store, term))) {
-                server.serve(
-                        route.store,
-                        request,
-                        waitNanos,
-                        reply -> {
-                            if (heeds(term)) {
-                                reply(reply);
-                            }
-                        },
-                        this::trouble);
+                server.serve(route.store, request, term, waitNanos, this);
             } else {
+                wasForwarded = true;
+                route.forwarded.put(id, this);
                 Question.Builder question = Question.newBuilder()
                         .setId(id)
                         .setRequest(request.toByteString())
@@ -351,7 +355,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
-        void reply(R reply) {
+        @Override
+        public void reply(int term, R reply) {
+            if (!heeds(term)) {
+                return;
+            }
             route.heardNanos = loop.nanoTime();
             route.inTouchNanos = route.heardNanos;
             route.leaderInTouchNanos = route.heardNanos;
@@ -360,7 +368,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             }
         }
 
-        void trouble(Trouble trouble) {
+        @Override
+        public void trouble(Trouble trouble) {
             switch (trouble) {
                 case NOT_LEADER -> {
                     if (mayHaveBeenServed) {
@@ -384,7 +393,10 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 return false;
             }
             finished = true;
-            list().remove(id);
+            list().remove(this);
+            if (wasForwarded) {
+                route.forwarded.remove(id);
+            }
             count(-1);
             if (deadline != null) {
                 deadline.cancel();

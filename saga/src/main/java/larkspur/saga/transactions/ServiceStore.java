@@ -1,6 +1,5 @@
 package larkspur.saga.transactions;
 
-import com.google.protobuf.MessageLite;
 import java.time.Duration;
 import java.util.function.Consumer;
 import larkspur.replication.StoreId;
@@ -129,8 +128,8 @@ public final class ServiceStore {
         return group.backpressure();
     }
 
-    public Backpressure backpressureOn(MessageLite request) {
-        return request.getSerializedSize() <= Share.ORDINARY_BYTES ? group.onSmallRequests() : backpressure();
+    public Backpressure backpressureOn(int requestBytes) {
+        return requestBytes <= Share.ORDINARY_BYTES ? group.onSmallRequests() : backpressure();
     }
 
     public Surroundings world() {

@@ -3,9 +3,11 @@ package larkspur.intake;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
@@ -31,14 +33,16 @@ final class ClientKeys {
 
     static Key keyOf(PlaceOrder request) {
         MessageDigest sha = SHA_256.get();
-        ByteString customer = OrderRef.prefixOf(request.getCustomer());
-        sha.update(customer.asReadOnlyByteBuffer());
+        byte[] customer = OrderRef.prefixOf(request.getCustomer()).toByteArray();
+        sha.update(customer);
         byte[] digest = sha.digest(request.getIdempotencyKey().getBytes(UTF_8));
         // Salted with all of the key's digest, most of which is stored nowhere.
         sha.update(digest);
         long token = ByteBuffer.wrap(sha.digest(request.getPaymentToken().getBytes(UTF_8)))
                 .getLong();
-        return new Key(customer.substring(0, Short.BYTES).concat(ByteString.copyFrom(digest, 0, DIGEST_BYTES)), token);
+        byte[] row = Arrays.copyOf(customer, Short.BYTES + DIGEST_BYTES);
+        System.arraycopy(digest, 0, row, Short.BYTES, DIGEST_BYTES);
+        return new Key(UnsafeByteOperations.unsafeWrap(row), token);
     }
 
     static @Nullable KeyRow find(Transaction tx, Key key) {

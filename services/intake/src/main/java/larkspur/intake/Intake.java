@@ -187,6 +187,16 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
+    public int weightOf(Request request) {
+        return request.hasRead() ? 0 : request.getSerializedSize();
+    }
+
+    @Override
+    public int sizeOf(Reply reply) {
+        return Storefront.sizeOf(reply);
+    }
+
+    @Override
     public Parser<Request> requests() {
         return Request.parser();
     }

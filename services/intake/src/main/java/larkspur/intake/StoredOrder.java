@@ -168,22 +168,32 @@ final class StoredOrder {
 
     /** The order as it must be shown now, which may first change it. */
     Order show() {
+        return show(ref().customer(), ref().id());
+    }
+
+    /** For a caller that has the order's customer and id at hand. */
+    Order show(String customer, String id) {
         Reconciler.check(this);
         Overdue.note(this);
-        return view(subject, Attempts.settled(tx, subject.key(), state));
+        return view(subject, customer, id, Attempts.settled(tx, subject.key(), state));
     }
 
     static Order view(Copy archived) {
         Subject subject = new Subject(archived.getKey());
-        return view(subject, OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject));
+        OrderRef ref = new OrderRef(archived.getKey());
+        return view(
+                subject,
+                ref.customer(),
+                ref.id(),
+                OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject));
     }
 
-    private static Order view(Subject subject, OrderState state) {
+    private static Order view(Subject subject, String customer, String id, OrderState state) {
         OrderRef ref = new OrderRef(subject.key());
         long acceptedAt = acceptedAt(ref, state.stampAheadMillis);
         Order.Builder view = Order.newBuilder()
-                .setId(ref.id())
-                .setCustomer(ref.customer())
+                .setId(id)
+                .setCustomer(customer)
                 .setBasket(subject.body())
                 .setTotal(state.total)
                 .setAcceptedAt(acceptedAt)

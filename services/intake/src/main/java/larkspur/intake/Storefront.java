@@ -1,6 +1,7 @@
 package larkspur.intake;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -18,11 +19,15 @@ import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.ReadRate;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
 
 /** What a storefront asks: to place an order, read one, or list a customer's. */
 final class Storefront {
+    /** More than an order's fields, name, tracking number and longest history take together. */
+    private static final int MOST_BYTES_BESIDE_BASKET = 2048;
+
     private final Backlogs backlogs;
     private final IntPredicate shortOfDisk;
     private final FeedMode feed;
@@ -56,7 +61,7 @@ final class Storefront {
         ClientKeys.open(tx, key, ref.stamp());
         StoredOrder order =
                 StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed));
-        Order view = order.show();
+        Order view = order.show(request.getCustomer(), ref.id());
         order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
         return Reply.newBuilder().setOrder(view);
     }
@@ -72,11 +77,18 @@ final class Storefront {
         if (order.isEmpty()) {
             return notHere(tx, request.getOrder());
         }
-        Order view = order.get().show();
+        Order view = order.get()
+                .show(request.getOrder().getCustomer(), request.getOrder().getId());
         if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
             order.get().awaitChange();
         }
         return Reply.newBuilder().setOrder(view);
+    }
+
+    /** Measuring an ordinary order exactly would cost a third of what finding it does. */
+    static int sizeOf(Reply reply) {
+        int mostBytes = reply.getOrder().getBasket().size() + MOST_BYTES_BESIDE_BASKET;
+        return reply.hasOrder() && mostBytes <= ReadRate.SMALL_BYTES ? mostBytes : reply.getSerializedSize();
     }
 
     static String readerOf(Request request) {
@@ -98,7 +110,10 @@ final class Storefront {
         int wanted = request.getLimit() + 1;
         PageRoom room = new PageRoom(request.getLimit());
         List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, room);
-        List<Order> orders = newest.stream().map(StoredOrder::show).toList();
+        List<Order> orders = new ArrayList<>(newest.size());
+        for (StoredOrder order : newest) {
+            orders.add(order.show(request.getCustomer(), order.ref().id()));
+        }
         long oldest = room.hasOverflowed() ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
         if (!Shelves.reach(tx, oldest)) {
             return page(request, orders);

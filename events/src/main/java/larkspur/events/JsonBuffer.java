@@ -1,4 +1,4 @@
-package larkspur.api;
+package larkspur.events;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
