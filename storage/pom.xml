@@ -7,13 +7,18 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>storage</artifactId>
-  <description>The shared log, and rows in memory over RocksDB</description>
+  <description>The shared log, and rows in memory over sorted files</description>
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>
       <artifactId>platform</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+    <!-- Only to convert the first release's folders. -->
     <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>

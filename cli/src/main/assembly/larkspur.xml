@@ -17,18 +17,21 @@
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
     </dependencySet>
-    <!-- Otherwise RocksDB unpacks itself into /tmp at every start, and every killed node leaves that copy behind. -->
+    <!-- Otherwise RocksDB and LZ4 unpack themselves into /tmp at every start, and every killed process leaves its copy behind. -->
     <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>org.rocksdb:rocksdbjni</include>
+        <include>at.yawk.lz4:lz4-java</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
         <includes>
           <include>librocksdbjni-linux64.so</include>
           <include>librocksdbjni-linux-aarch64.so</include>
+          <include>net/jpountz/util/linux/amd64/*</include>
+          <include>net/jpountz/util/linux/aarch64/*</include>
         </includes>
       </unpackOptions>
     </dependencySet>

@@ -6,7 +6,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** The process's umask. It is the only way to set the mode of the files that RocksDB and the JVM itself create. */
+/** The process's umask. It is the only way to set the mode of the files that libraries and the JVM itself create. */
 final class Umask {
     /** Every right of the group and of other users. */
     private static final int ALL_BUT_THE_OWNER = 0b000_111_111;

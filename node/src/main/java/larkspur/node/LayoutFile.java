@@ -13,10 +13,14 @@ import larkspur.storage.FileDisk;
  * cluster's log could win an election.
  */
 final class LayoutFile {
+    /** Release 0.1.0 would take sorted files for RocksDB's leftovers and delete them. It refuses a layout that starts like this. */
+    private static final String FORMAT = "a release after 0.1.0, ";
+
     private LayoutFile() {}
 
     static void check(Path dataDir, String layout, String clusterSecret) throws IOException {
-        String stored = remembered(dataDir, "layout", layout);
+        String text = remembered(dataDir, "layout", FORMAT + layout);
+        String stored = text.startsWith(FORMAT) ? text.substring(FORMAT.length()) : text;
         if (!stored.equals(layout)) {
             throw new IOException(
                     "%s belongs to '%s', but the options describe '%s'".formatted(dataDir, stored, layout));
@@ -30,6 +34,9 @@ final class LayoutFile {
                     ("%s belongs to a cluster with another --cluster-secret. If it is this cluster's and you"
                                     + " have changed the secret, delete the file 'cluster' in it")
                             .formatted(dataDir));
+        }
+        if (!text.startsWith(FORMAT)) {
+            FileDisk.replace(dataDir.resolve("layout"), (FORMAT + layout + "\n").getBytes(UTF_8));
         }
     }
 

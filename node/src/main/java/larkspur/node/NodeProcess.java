@@ -186,7 +186,7 @@ final class NodeProcess {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
-        // An ordinary exit would run RocksDB's destructors under the threads that still use it.
+        // An ordinary exit would run native libraries' destructors under the threads that still use them.
         Runtime.getRuntime().halt(0);
     }
 }

@@ -29,6 +29,19 @@ class LayoutFileTest {
         assertThatCode(() -> LayoutFile.check(folder, "node 0", "other")).doesNotThrowAnyException();
     }
 
+    /** That release compares the whole text, and so refuses the folder from then on. */
+    @Test
+    void aFolderOfTheFirstReleaseIsTakenOver() throws IOException {
+        Files.writeString(folder.resolve("layout"), "node 0\n");
+        assertThatThrownBy(() -> LayoutFile.check(folder, "node 1", "secret"))
+                .hasMessageContaining("belongs to 'node 0'");
+        assertThat(folder.resolve("layout")).hasContent("node 0");
+
+        LayoutFile.check(folder, "node 0", "secret");
+        LayoutFile.check(folder, "node 0", "secret");
+        assertThat(folder.resolve("layout")).hasContent("a release after 0.1.0, node 0");
+    }
+
     @Test
     void aNewDataFolderIsSyncedIntoItsParents() throws IOException {
         Path syncs = folder.resolve("syncs.jfr");

@@ -17,6 +17,9 @@ public interface Disk {
     /** Moves a file or folder in one step, to a name that is free, and makes its folders if they are missing. */
     void rename(String from, String to);
 
+    /** Gives a file a second name, which must be free, and makes that name's folders. */
+    void link(String from, String to);
+
     /** Deletes a file, or a folder and all it holds, if it is there. A crash may leave part of a folder. */
     void delete(String path);
 
@@ -26,6 +29,11 @@ public interface Disk {
 
         /** Reads exactly this many bytes. */
         byte[] read(long offset, int length);
+
+        /** The same, into the start of an array. */
+        default void read(long offset, byte[] into, int length) {
+            System.arraycopy(read(offset, length), 0, into, 0, length);
+        }
 
         /** Writes all that remains of the buffer. Until the next sync, a loss of power may keep any part of it. */
         void write(long offset, ByteBuffer bytes);

@@ -57,9 +57,6 @@ final class Checkpointer {
     }
 
     void onPulse() {
-        if (host.pulse.isSecond()) {
-            rows.database().refresh();
-        }
         if (rows.applied().equals(rows.checkpoint())) {
             cleanAt = host.pulse.now();
         }

@@ -12,13 +12,15 @@ import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.storage.FileDisk;
-import larkspur.storage.RocksEngine;
+import larkspur.storage.SortedEngine;
 
-/** A node's stores on real files, RocksDB and threads. */
+/** A node's stores on real files and threads. */
 public final class DiskStores implements AutoCloseable {
     private final List<ExecutorService> threads = new ArrayList<>();
+    /** Closing a store ends its merge, so this is closed after the stores. */
+    private final ExecutorService merges = newThread("merges");
+
     private final FileDisk disk;
-    private final RocksEngine engine;
     private final RaftStores stores;
 
     /**
@@ -33,7 +35,7 @@ public final class DiskStores implements AutoCloseable {
     public DiskStores(
             Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
         disk = new FileDisk(folder);
-        engine = new RocksEngine(disk);
+        SortedEngine engine = new SortedEngine(disk, merges);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
     }
 
@@ -47,10 +49,14 @@ public final class DiskStores implements AutoCloseable {
     }
 
     private Executor thread(String name) {
-        ExecutorService thread = Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name(name).daemon().factory());
+        ExecutorService thread = newThread(name);
         threads.add(thread);
         return thread;
+    }
+
+    private static ExecutorService newThread(String name) {
+        return Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name(name).daemon().factory());
     }
 
     /** Frees the folder, once the loop has stopped. A process that is about to exit need not: nothing is written here. */
@@ -58,7 +64,7 @@ public final class DiskStores implements AutoCloseable {
     public void close() {
         threads.forEach(ExecutorService::close);
         stores.closeFiles();
-        engine.close();
+        merges.close();
         disk.close();
     }
 }

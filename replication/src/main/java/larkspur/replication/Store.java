@@ -23,7 +23,7 @@ public interface Store {
      */
     void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor);
 
-    /** Writes a row that the caller knows to be absent. If it is deleted before a checkpoint, it never reaches RocksDB. */
+    /** Writes a row that the caller knows to be absent. If it is deleted before a checkpoint, it never reaches a file. */
     void insert(ByteString key, ByteString value);
 
     void put(ByteString key, ByteString value);

@@ -152,6 +152,11 @@ enum Bugs implements Plant {
 
     private record LazyDisk(Disk disk, Loop loop) implements Disk {
         @Override
+        public void link(String from, String to) {
+            disk.link(from, to);
+        }
+
+        @Override
         public File open(String path) {
             return path.startsWith("log/") ? new LazyFile(disk.open(path), loop) : disk.open(path);
         }

@@ -10,7 +10,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 
-/** The workload steady, scaled down. It counts rows and log files; bench/dead-letters weighs RocksDB and the heap. */
+/** The workload steady, scaled down. It counts rows and log files; bench/dead-letters weighs the stores and the heap. */
 class GrowthTest {
     private static final int WINDOW_SECONDS = 8;
     private static final int ARCHIVE_AFTER_SECONDS = 2;

@@ -1,6 +1,7 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -16,6 +17,9 @@ import larkspur.storage.Effect.Kind;
  */
 final class Arena {
     static final int NONE = 0;
+
+    /** Enough for the misses to overlap, and few enough to stay in the core's first cache. */
+    static final int PREFETCHED_ROWS = 64;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -49,6 +53,10 @@ final class Arena {
     private int pagesCut;
     private int nextPage;
     private int pagesLeft;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetch}. */
+    @SuppressWarnings("unused")
+    private int prefetched;
 
     /** Copies the reader's current effect. */
     int store(Kind kind, EffectReader effect) {
@@ -111,6 +119,28 @@ final class Arena {
 
     ByteString value(int row) {
         return ByteString.copyFrom(slab(row), offset(row) + KEY + keyLength(row), field(row, VALUE_LENGTH));
+    }
+
+    /** The value where it lies, which is good until the row is freed. */
+    ByteString valueInPlace(int row) {
+        return UnsafeByteOperations.unsafeWrap(slab(row), offset(row) + KEY + keyLength(row), field(row, VALUE_LENGTH));
+    }
+
+    /**
+     * Brings up to this many bytes of some rows into the CPU's cache. Each row is in the low half of a long. No load here waits for
+     * another, so the misses overlap, where a caller that worked on one row at a time would wait for each in turn.
+     */
+    void prefetch(long[] rows, int from, int to, int bytes) {
+        int sum = 0;
+        for (int i = from; i < to; i++) {
+            int row = (int) rows[i];
+            byte[] slab = slab(row);
+            int end = offset(row) + Math.min(bytes, blockBytes(row));
+            for (int at = offset(row); at < end; at += STEP_BYTES) {
+                sum += slab[at];
+            }
+        }
+        prefetched = sum;
     }
 
     int blockBytes(int row) {

@@ -15,18 +15,12 @@ public interface Database extends AutoCloseable {
     /** A cursor that ends before {@code to}, and is never sent before {@code from}. */
     Cursor cursor(Key from, Key to);
 
-    /**
-     * Cursors may show the rows as they were at the last call of this, and keep that time's files on disk. So the loop calls it
-     * after each write, and every second or so.
-     */
-    default void refresh() {}
-
     /** The last entry that has been written. */
     Position checkpoint();
 
     /**
      * Applies the effects, which are deleted ranges and then rows in order, and moves the checkpoint. All of it is durable on
-     * return. A crash keeps all, none, or only the deleted ranges, which the log then deletes again.
+     * return. A crash keeps all or none. The values are only lent.
      */
     void write(Stream<Effect> effects, Position checkpoint);
 

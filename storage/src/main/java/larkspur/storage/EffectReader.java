@@ -9,6 +9,7 @@ final class EffectReader extends KeyView {
     private int end;
 
     Kind kind = Kind.PUT;
+    int effectAt;
     int valueAt;
     int valueEnd;
 
@@ -20,15 +21,23 @@ final class EffectReader extends KeyView {
     }
 
     boolean next() {
+        if (!nextWithoutHash()) {
+            return false;
+        }
+        hash = Key.hash(bytes, keyAt, keyEnd);
+        return true;
+    }
+
+    boolean nextWithoutHash() {
         if (valueEnd == end) {
             return false;
         }
+        effectAt = valueEnd;
         kind = Kind.of(bytes[valueEnd++]);
         readField();
         keyAt = valueAt;
         keyEnd = valueEnd;
         readField();
-        hash = Key.hash(bytes, keyAt, keyEnd);
         return true;
     }
 
@@ -49,6 +58,10 @@ final class EffectReader extends KeyView {
 
     /** A copy, so that it does not keep its whole entry in the heap. */
     Effect effect() {
-        return new Effect(kind, toKey(), ByteString.copyFrom(bytes, valueAt, valueEnd - valueAt));
+        return new Effect(kind, toKey(), value());
+    }
+
+    ByteString value() {
+        return ByteString.copyFrom(bytes, valueAt, valueEnd - valueAt);
     }
 }

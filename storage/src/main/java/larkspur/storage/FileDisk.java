@@ -81,6 +81,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public void link(String from, String to) {
+        Path name = locate(to);
+        attempt("link", name, () -> Files.createLink(name, root.resolve(from)));
+        syncName(name);
+    }
+
+    @Override
     public void delete(String path) {
         Path target = root.resolve(path);
         if (deleteTree(target)) {
@@ -98,13 +105,6 @@ public final class FileDisk implements Disk, AutoCloseable {
         Path located = root.resolve(path);
         makeFolder(located.getParent());
         return located;
-    }
-
-    /** As {@link #locate}, and the folder itself exists too, durably. */
-    Path makeFolder(String path) {
-        Path folder = root.resolve(path);
-        makeFolder(folder);
-        return folder;
     }
 
     private static OpenFile openFile(Path path) {
@@ -170,8 +170,14 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public byte[] read(long offset, int length) {
-            return attempt("read", path, () -> {
-                byte[] bytes = new byte[length];
+            byte[] bytes = new byte[length];
+            read(offset, bytes, length);
+            return bytes;
+        }
+
+        @Override
+        public void read(long offset, byte[] bytes, int length) {
+            attempt("read", path, () -> {
                 for (int done = 0; done < length; ) {
                     ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(length - done, LARGEST_READ_BYTES));
                     if (channel.read(part, offset + done) < 0) {

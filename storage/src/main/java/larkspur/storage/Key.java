@@ -23,7 +23,7 @@ public final class Key implements Comparable<Key> {
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
-    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
     private final byte[] bytes;
     /** Zero until it is first needed. */
@@ -47,7 +47,12 @@ public final class Key implements Comparable<Key> {
     }
 
     static int hash(byte[] bytes, int from, int to) {
-        long hash = SEED + (to - from);
+        return Long.hashCode(hash(SEED, bytes, from, to));
+    }
+
+    /** Sorted files' filters use it too, so it is part of the stored format. */
+    static long hash(long seed, byte[] bytes, int from, int to) {
+        long hash = mix(seed + (to - from));
         long last = 0;
         if (to - from < Long.BYTES) {
             for (int at = from; at < to; at++) {
@@ -60,7 +65,24 @@ public final class Key implements Comparable<Key> {
             // It may overlap the word before.
             last = (long) WORD.get(bytes, to - Long.BYTES);
         }
-        return Long.hashCode(mix(hash ^ last));
+        return mix(hash ^ last);
+    }
+
+    /** A key's first eight bytes, as a number. Keys whose heads differ are in the order of their heads. */
+    static long head(byte[] bytes, int from, int to) {
+        long head = 0;
+        if (to - from >= Long.BYTES) {
+            head = (long) WORD.get(bytes, from);
+        } else {
+            for (int at = from; at < to; at++) {
+                head |= Byte.toUnsignedLong(bytes[at]) << (Long.SIZE - Byte.SIZE * (at - from + 1));
+            }
+        }
+        return head ^ Long.MIN_VALUE;
+    }
+
+    long head() {
+        return head(bytes, 0, bytes.length);
     }
 
     static long mix(long word) {

@@ -23,6 +23,9 @@ final class KeyOrder {
         Deque<Tie> ties = new ArrayDeque<>();
         for (Tie tie = new Tie(0, rows.length, 1); tie != null; tie = ties.poll()) {
             for (int i = tie.from; i < tie.to; i++) {
+                if ((i - tie.from) % Arena.PREFETCHED_ROWS == 0) {
+                    arena.prefetch(rows, i, Math.min(tie.to, i + Arena.PREFETCHED_ROWS), 1);
+                }
                 int row = (int) rows[i];
                 rows[i] = digits(arena, row, tie.depth) << Integer.SIZE | row;
             }

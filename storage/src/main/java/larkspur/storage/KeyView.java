@@ -22,6 +22,14 @@ class KeyView {
         return Byte.toUnsignedInt(bytes[keyAt]);
     }
 
+    final int compareTo(Key other) {
+        return Arrays.compareUnsigned(bytes, keyAt, keyEnd, other.bytes(), 0, other.bytes().length);
+    }
+
+    final int compareTo(KeyView other) {
+        return Arrays.compareUnsigned(bytes, keyAt, keyEnd, other.bytes, other.keyAt, other.keyEnd);
+    }
+
     final Key toKey() {
         return new Key(Arrays.copyOfRange(bytes, keyAt, keyEnd));
     }

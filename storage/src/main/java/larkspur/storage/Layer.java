@@ -136,14 +136,14 @@ final class Layer {
         return table;
     }
 
-    /** What makes the layer below look like this one: ranges first, then rows in order. May run off the loop. */
+    /** What makes the layer below look like this one: ranges first, then rows in order. The values are good until the layer changes. May run off the loop. */
     Stream<Effect> effects() {
         return Stream.concat(
                 ranges.stream().map(Range::effect),
                 Arrays.stream(tables)
                         .filter(Objects::nonNull)
                         .flatMapToInt(RowMap::inOrder)
-                        .mapToObj(row -> new Effect(arena.kind(row), arena.key(row), arena.value(row))));
+                        .mapToObj(row -> new Effect(arena.kind(row), arena.key(row), arena.valueInPlace(row))));
     }
 
     /** Walks one table of this layer and of those below it, as one. */

@@ -20,6 +20,9 @@ final class RowMap {
     /** A scan sorts its prefix's rows afresh, unless there are more than this. */
     private static final int MOST_IN_PREFIX = 512;
 
+    /** A finished order and its key. The CPU follows a longer row by itself. */
+    private static final int PREFETCHED_BYTES = 320;
+
     private final Arena arena;
     /** A key's hash in the high half and its row in the low, or zero. Probed linearly, and never over half full. */
     private long[] slots = new long[LEAST_SLOTS];
@@ -165,7 +168,12 @@ final class RowMap {
             }
         }
         KeyOrder.sort(arena, rows);
-        return Arrays.stream(rows).mapToInt(row -> (int) row);
+        return IntStream.range(0, rows.length).map(i -> {
+            if (i % Arena.PREFETCHED_ROWS == 0) {
+                arena.prefetch(rows, i, Math.min(rows.length, i + Arena.PREFETCHED_ROWS), PREFETCHED_BYTES);
+            }
+            return (int) rows[i];
+        });
     }
 
     private void grow() {

@@ -98,7 +98,6 @@ public final class Rows {
         Position position = frozenAt;
         worker.run(() -> database.write(layer.effects(), position), () -> {
             advance(Stage.WRITING, Stage.IDLE);
-            database.refresh();
             frozen.clear();
             checkpoint = position;
             done.run();

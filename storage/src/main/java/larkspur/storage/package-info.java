@@ -1,4 +1,4 @@
-/** The shared log, and rows in memory over RocksDB. */
+/** The shared log, and rows in memory over sorted files. */
 @NullMarked
 package larkspur.storage;
 

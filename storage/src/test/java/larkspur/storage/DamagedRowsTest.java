@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Whatever has happened to RocksDB's files, a replica opens with the rows of its checkpoint, or is rebuilt. */
+/** Whatever has happened to a store's files, a replica opens with the rows of its checkpoint, or is rebuilt. */
 class DamagedRowsTest {
     private static final String ROWS = "stores/s/rows";
     private static final int CHECKPOINTS = 2;
@@ -26,14 +26,14 @@ class DamagedRowsTest {
     private final Map<String, byte[]> sound = new HashMap<>();
     private Path rows;
     private FileDisk disk;
-    private RocksEngine engine;
+    private SortedEngine engine;
     private StoreFolder folder;
 
     @BeforeEach
     void writeOneRowForEachCheckpoint(@TempDir Path root) throws IOException {
         rows = root.resolve(ROWS);
         disk = new FileDisk(root);
-        engine = new RocksEngine(disk);
+        engine = new SortedEngine(disk, Fixtures.MERGES);
         folder = new StoreFolder(disk, engine, "s");
         try (Database database = folder.recover(true).database()) {
             for (int index = 1; index <= CHECKPOINTS; index++) {
@@ -47,7 +47,6 @@ class DamagedRowsTest {
 
     @AfterEach
     void close() {
-        engine.close();
         disk.close();
     }
 

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import larkspur.platform.Loop;
 
 /** Short ways to write keys, effects and workers in tests. */
@@ -27,6 +29,9 @@ final class Fixtures {
                 }
             },
             Runnable::run);
+
+    static final Executor MERGES = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("merges").daemon().factory());
 
     private Fixtures() {}
 

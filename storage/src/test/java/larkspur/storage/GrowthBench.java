@@ -1,157 +1,216 @@
 package larkspur.storage;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.google.protobuf.ByteString;
 import com.sun.management.OperatingSystemMXBean;
-import java.io.IOException;
+import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import larkspur.storage.Effect.Kind;
 
 /**
- * What one node's stores cost as they fill with finished orders, each of which leaves an order's row and a key's. Arguments:
- * an empty folder, stores, orders in each, and orders in a checkpoint. It lets compaction finish after each round.
+ * What one shard's rows cost as they fill with the orders of the {@code flash} workload, on a leader and a follower. Arguments:
+ * an empty folder, and the number of orders, of which a sale gives a shard 1.25 million. Figures are µs of CPU an order for
+ * three replicas, so the follower counts twice.
  */
 final class GrowthBench {
-    private static final int CUSTOMERS_OF_A_STORE = 40_000_000 / 24;
-    private static final int READS = 20_000;
-    private static final int REPORTS = 8;
-
-    private final SplittableRandom random = new SplittableRandom(1);
-    private final Path root;
-    private final List<Rows> stores;
-    private long stamp;
-    private long checkpointNanos;
-    private long peakBytes;
-
-    private GrowthBench(Path root, List<Rows> stores) {
-        this.root = root;
-        this.stores = stores;
+    private enum Part {
+        LEADER_WRITES,
+        FOLLOWER_WRITES,
+        KEY_READS,
+        ORDER_READS,
+        LISTS,
+        CHECKPOINTS,
+        MERGES
     }
 
-    public static void main(String[] args) throws IOException, InterruptedException {
+    /** A shard takes about 1,000 orders a second, so this is a tick of 12 ms. */
+    private static final int ORDERS_IN_TICK = 12;
+
+    private static final int OPEN_ORDERS = 1000;
+    private static final int RIPENING_ORDERS = 2500;
+    /** Four fifths of a store's limit, which is where a checkpoint falls due on average. */
+    private static final long CHECKPOINT_BYTES = 13 << 20;
+
+    private static final int BATCH_BYTES = 512 << 10;
+    private static final int REPORTS = 4;
+    private static final int BODIES = 250;
+    private static final int STATES = 251;
+
+    private final SaleOrders sale = new SaleOrders();
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Map<Part, Long> nanos = new EnumMap<>(Part.class);
+    /** Swept between ticks, as the rest of a node's work sweeps the core's own caches. */
+    private final byte[] otherWork = new byte[1 << 20];
+
+    private final Path root;
+    private final Rows leader;
+    private final Rows follower;
+    private final Draft draft;
+    private int placed;
+    private int frozenAt;
+    private long listed;
+    private long slowestListsNanos;
+
+    private GrowthBench(Path root, Rows leader, Rows follower) {
+        this.root = root;
+        this.leader = leader;
+        this.follower = follower;
+        this.draft = new Draft(leader);
+    }
+
+    public static void main(String[] args) {
         Path root = Path.of(args[0]);
-        try (FileDisk disk = new FileDisk(root);
-                RocksEngine engine = new RocksEngine(disk)) {
-            long start = System.nanoTime();
-            List<Rows> stores = IntStream.range(0, Integer.parseInt(args[1]))
-                    .mapToObj(store -> new StoreFolder(disk, engine, "s" + store).recover(false))
-                    .toList();
-            System.out.printf("Opened in %d ms%n", (System.nanoTime() - start) / 1_000_000);
-            new GrowthBench(root, stores).run(Integer.parseInt(args[2]), Integer.parseInt(args[3]));
-            stores.forEach(rows -> rows.database().close());
+        try (FileDisk disk = new FileDisk(root)) {
+            SortedEngine engine = new SortedEngine(disk, Fixtures.MERGES);
+            Rows leader = new StoreFolder(disk, engine, "leader").recover(false);
+            Rows follower = new StoreFolder(disk, engine, "follower").recover(false);
+            new GrowthBench(root, leader, follower).run(Integer.parseInt(args[1]));
+            leader.database().close();
+            follower.database().close();
         }
     }
 
-    private void run(int orders, int ordersInCheckpoint) throws IOException, InterruptedException {
-        System.out.println(
-                "orders | us an order so far: checkpoints, background | us: new key, list | B an order, peak MiB");
-        int rounds = orders / ordersInCheckpoint;
-        for (int round = 1; round <= rounds; round++) {
-            stores.forEach(rows -> checkpoint(rows, ordersInCheckpoint));
-            awaitCompactions();
-            if (round % Math.max(1, rounds / REPORTS) == 0) {
-                report();
+    private void run(int orders) {
+        for (int report = 1; report <= REPORTS; report++) {
+            int before = placed;
+            while (placed < orders / REPORTS * report) {
+                tick();
+                checkpointIfDue();
+            }
+            report(placed - before);
+        }
+    }
+
+    private void tick() {
+        int first = placed;
+        placed += ORDERS_IN_TICK;
+        Arrays.fill(otherWork, (byte) first);
+        List<Effect> writes = new ArrayList<>();
+        List<ByteString> keys = new ArrayList<>();
+        List<ByteString> reads = new ArrayList<>();
+        List<Key> lists = new ArrayList<>();
+        for (int order = first; order < placed; order++) {
+            addWrites(order, writes);
+            keys.add(sale.idempotencyKey(order).toByteString());
+            if (random.nextInt(20) == 0) {
+                keys.add(sale.idempotencyKey(recent(first)).toByteString());
+            }
+            // Of 2.7 reads of an order, about half come after it has finished.
+            reads.add(sale.orderKey(recent(first - OPEN_ORDERS)).toByteString());
+            if (random.nextInt(10) < 3) {
+                lists.add(sale.listStart(recent(first)));
             }
         }
+        time(Part.KEY_READS, 1, () -> keys.forEach(draft::get));
+        time(Part.ORDER_READS, 1, () -> reads.forEach(draft::get));
+        long began = System.nanoTime();
+        time(Part.LISTS, 1, () -> lists.forEach(this::list));
+        slowestListsNanos = Math.max(slowestListsNanos, System.nanoTime() - began);
+        commit(writes);
     }
 
-    private void checkpoint(Rows rows, int orders) {
-        for (int order = 0; order < orders; order++) {
-            ByteBuffer key = customer(random.nextInt(CUSTOMERS_OF_A_STORE)).putLong(~++stamp);
-            List<Effect> effects = List.of(
-                    new Effect(Kind.INSERT, keyOf(key), value(100, 60)),
-                    new Effect(Kind.INSERT, newIdempotencyKey(), value(14, 4)));
-            rows.apply(Effects.encode(effects), new Position(1, rows.applied().index() + 1));
+    private int recent(int latest) {
+        return Math.max(0, latest - 1 - (int) (random.nextExponential() * OPEN_ORDERS));
+    }
+
+    private void addWrites(int order, List<Effect> writes) {
+        writes.add(new Effect(Kind.INSERT, sale.idempotencyKey(order), sale.value(14, 4)));
+        writes.add(new Effect(Kind.INSERT, sale.orderKey(order), ByteString.EMPTY));
+        writes.add(new Effect(Kind.INSERT, slot(BODIES, order), sale.value(100, 100)));
+        writes.add(new Effect(Kind.INSERT, slot(STATES, order), sale.value(50, 50)));
+        for (int step = 1; step <= 3 && order >= step * OPEN_ORDERS / 4; step++) {
+            writes.add(new Effect(Kind.PUT, slot(STATES, order - step * OPEN_ORDERS / 4), sale.value(50, 50)));
         }
-        rows.freeze();
-        long before = ownNanos();
-        rows.write(Fixtures.IMMEDIATE, () -> {});
-        checkpointNanos += ownNanos() - before;
+        int finished = order - OPEN_ORDERS;
+        if (finished >= 0) {
+            writes.add(new Effect(Kind.PUT, sale.orderKey(finished), sale.value(120, 80)));
+            writes.add(new Effect(Kind.DELETE, slot(BODIES, finished), ByteString.EMPTY));
+            writes.add(new Effect(Kind.DELETE, slot(STATES, finished), ByteString.EMPTY));
+        }
     }
 
-    private void awaitCompactions() throws IOException, InterruptedException {
-        long before;
-        do {
-            before = backgroundNanos();
-            Thread.sleep(100);
-            peakBytes = Math.max(peakBytes, diskBytes());
-        } while (backgroundNanos() - before > 15_000_000);
+    private static Key slot(int table, int order) {
+        return new Key(ByteBuffer.allocate(3)
+                .put((byte) table)
+                .putShort((short) (order % (OPEN_ORDERS + 1)))
+                .array());
     }
 
-    private void report() throws IOException {
-        List<Draft> drafts = stores.stream().map(Draft::new).toList();
-        double miss = microsOfEach(
-                read -> drafts.get(read % drafts.size()).get(newIdempotencyKey().toByteString()));
-        double list = microsOfEach(read -> {
-            ByteBuffer prefix = customer(random.nextInt(CUSTOMERS_OF_A_STORE));
-            drafts.get(read % drafts.size()).scan(keyOf(prefix), keyOf(prefix.putLong(-1)), (_, _) -> true);
+    private void list(Key from) {
+        byte[] to = from.bytes().clone();
+        to[to.length - 1]++;
+        long last = listed + SaleOrders.PAGE;
+        draft.scan(from, new Key(to), (_, _) -> ++listed <= last);
+    }
+
+    private void commit(List<Effect> writes) {
+        Position position = new Position(1, leader.applied().index() + 1);
+        ByteString[] entry = new ByteString[1];
+        time(Part.LEADER_WRITES, 1, () -> {
+            for (Effect write : writes) {
+                draft.write(write.kind(), write.key().toByteString(), write.value());
+            }
+            entry[0] = draft.seal();
+            draft.commit(position);
         });
-        drafts.forEach(Draft::discard);
-        System.out.printf(
-                "%,11d | %5.2f %5.2f | %5.2f %5.1f | %d %d%n",
-                stamp,
-                checkpointNanos / 1e3 / (double) stamp,
-                backgroundNanos() / 1e3 / (double) stamp,
-                miss,
-                list,
-                diskBytes() / stamp,
-                peakBytes >> 20);
+        time(Part.FOLLOWER_WRITES, 2, () -> follower.apply(entry[0], position, BATCH_BYTES));
     }
 
-    private static double microsOfEach(IntConsumer read) {
-        long before = ownNanos();
-        IntStream.range(0, READS).forEach(read);
-        return (ownNanos() - before) / 1e3 / READS;
-    }
-
-    private static ByteBuffer customer(int number) {
-        return ByteBuffer.allocate(40)
-                .put((byte) 'o')
-                .putInt(new SplittableRandom(number).nextInt())
-                .put(("customer-" + number + "\0").getBytes(US_ASCII));
-    }
-
-    private Key newIdempotencyKey() {
-        return keyOf(ByteBuffer.allocate(25)
-                .put((byte) 'f')
-                .putLong(0)
-                .putLong(random.nextLong())
-                .putLong(random.nextLong()));
-    }
-
-    private static Key keyOf(ByteBuffer written) {
-        return Key.of(ByteString.copyFrom(written.duplicate().flip()));
-    }
-
-    private ByteString value(int randomBytes, int fixedBytes) {
-        byte[] noise = new byte[randomBytes];
-        random.nextBytes(noise);
-        return ByteString.copyFrom(noise).concat(ByteString.copyFrom(new byte[fixedBytes]));
-    }
-
-    private long diskBytes() throws IOException {
-        try (Stream<Path> folders = Files.list(root.resolve("stores"))) {
-            return folders.flatMap(
-                            store -> Stream.of(store.resolve("rows").toFile().listFiles()))
-                    .mapToLong(java.io.File::length)
-                    .sum();
+    private void checkpointIfDue() {
+        if (leader.stage() == Rows.Stage.IDLE && leader.recentBytes() > CHECKPOINT_BYTES) {
+            time(Part.CHECKPOINTS, 1, leader::freeze);
+            time(Part.CHECKPOINTS, 2, follower::freeze);
+            frozenAt = placed;
+        } else if (leader.stage() == Rows.Stage.FROZEN && placed - frozenAt > RIPENING_ORDERS) {
+            long before = backgroundNanos();
+            time(Part.CHECKPOINTS, 1, () -> leader.write(Fixtures.IMMEDIATE, () -> {}));
+            time(Part.CHECKPOINTS, 2, () -> follower.write(Fixtures.IMMEDIATE, () -> {}));
+            // A node has idle time for merges, which this process must make.
+            CompletableFuture.runAsync(() -> {}, Fixtures.MERGES).join();
+            nanos.merge(Part.MERGES, (backgroundNanos() - before) * 3 / 2, Long::sum);
         }
+    }
+
+    private void time(Part part, int replicas, Runnable work) {
+        // Asking for a thread's CPU time costs a system call, so only the part that sleeps is timed by it.
+        LongSupplier clock = part == Part.CHECKPOINTS ? GrowthBench::ownNanos : System::nanoTime;
+        long before = clock.getAsLong();
+        work.run();
+        nanos.merge(part, replicas * (clock.getAsLong() - before), Long::sum);
+    }
+
+    private void report(int orders) {
+        File[] files = Objects.requireNonNull(
+                root.resolve("stores/leader/rows").toFile().listFiles());
+        System.out.printf("%,d orders:", placed);
+        nanos.forEach((part, spent) -> System.out.printf(" %s %.1f", part, spent / 1e3 / orders));
+        System.out.printf(
+                " | sum %.1f | %d B an order, %d files, slowest tick's lists %.1f ms%n",
+                nanos.values().stream().mapToLong(Long::longValue).sum() / 1e3 / orders,
+                Arrays.stream(files).mapToLong(File::length).sum() / placed,
+                Arrays.stream(files)
+                        .filter(file -> file.getName().endsWith(Database.IMMUTABLE_SUFFIX))
+                        .count(),
+                slowestListsNanos / 1e6);
+        nanos.clear();
+        slowestListsNanos = 0;
     }
 
     private static long ownNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 
-    /** RocksDB's threads, and the little that the JVM's take. */
+    /** The merges' thread, and the little that the JVM's own take. */
     private static long backgroundNanos() {
         return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime() - ownNanos();
     }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Rows on real RocksDB read like one sorted map, through checkpoints, lost terms, spells as a follower and restarts. */
+/** Rows on real files read like one sorted map, through checkpoints, lost terms, spells as a follower and restarts. */
 class RowsModelTest {
     private record Sealed(ByteString entry, NavigableMap<String, String> after) {}
 
@@ -34,12 +34,12 @@ class RowsModelTest {
     private Rows rows;
     private Draft draft;
 
-    /** The stems make scans that cross the prefixes of RocksDB's filter, that lie within one, and that do both. */
+    /** The stems make scans that cross the prefixes of the files' filters, that lie within one, and that do both. */
     @ParameterizedTest
     @ValueSource(strings = {"", "-stem", "-s"})
     void layersReadLikeOneSortedMap(String stem, @TempDir Path root) {
-        try (FileDisk disk = new FileDisk(root);
-                RocksEngine engine = new RocksEngine(disk)) {
+        try (FileDisk disk = new FileDisk(root)) {
+            SortedEngine engine = new SortedEngine(disk, Fixtures.MERGES);
             folder = new StoreFolder(disk, engine, "s");
             rows = folder.recover(true);
             draft = new Draft(rows);

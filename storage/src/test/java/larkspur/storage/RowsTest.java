@@ -16,7 +16,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -26,11 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.TableProperties;
 
-/** Rows on real RocksDB. */
+/** Rows on real files. */
 class RowsTest {
     private static final String ROWS = "stores/s/rows";
 
@@ -38,7 +34,7 @@ class RowsTest {
     private Path root;
 
     private FileDisk disk;
-    private RocksEngine engine;
+    private SortedEngine engine;
     private StoreFolder folder;
     private Rows rows;
     private long index;
@@ -46,7 +42,7 @@ class RowsTest {
     @BeforeEach
     void open() {
         disk = new FileDisk(root);
-        engine = new RocksEngine(disk);
+        engine = new SortedEngine(disk, Fixtures.MERGES);
         folder = new StoreFolder(disk, engine, "s");
         rows = folder.recover(true);
     }
@@ -54,7 +50,6 @@ class RowsTest {
     @AfterEach
     void close() {
         rows.database().close();
-        engine.close();
         disk.close();
     }
 
@@ -108,7 +103,7 @@ class RowsTest {
     }
 
     @Test
-    void shortLivedRowsNeverReachRocksDbEvenAcrossAFreeze() throws RocksDBException {
+    void shortLivedRowsNeverReachAFileEvenAcrossAFreeze() {
         apply(effect(Kind.INSERT, "a-gone", "1"), effect(Kind.INSERT, "a-late", "1"), effect(Kind.INSERT, "kept", "1"));
         apply(effect(Kind.PUT, "a-gone", "2"), effect(Kind.DELETE, "a-gone", ""));
         rows.freeze();
@@ -116,15 +111,15 @@ class RowsTest {
         rows.write(IMMEDIATE, () -> {});
         checkpoint();
 
-        try (RocksDB raw = RocksDB.openReadOnly(root.resolve(ROWS).toString())) {
-            // One row, and each checkpoint's position. Tombstones would count too.
-            assertThat(raw.getPropertiesOfAllTables().values().stream()
-                            .mapToLong(TableProperties::getNumEntries)
-                            .sum())
-                    .isEqualTo(3);
-            assertThat(HexFormat.of().formatHex(raw.get(new byte[0])))
-                    .isEqualTo("01" + "00000001" + "0000000000000003");
+        long stored = 0;
+        for (String name : Manifest.read(disk, ROWS).orElseThrow().files()) {
+            try (SortedFile file = new SortedFile(disk, ROWS, name)) {
+                stored += file.rows;
+            }
         }
+        // Deletes would count too.
+        assertThat(stored).isEqualTo(1);
+        assertThat(rows.database().checkpoint()).isEqualTo(new Position(1, 3));
     }
 
     @Test
@@ -164,7 +159,6 @@ class RowsTest {
     void aTableThatIsOftenMissedStillShowsEveryRow() {
         Draft draft = new Draft(rows);
         int size = 0;
-        // Enough for its filter to be built, added to, outgrown and built again.
         for (int round = 0; round < 6; round++) {
             for (int row = 0; row < 10_000; row++, size++) {
                 assertThat(draft.get(text("k" + size))).isNull();
@@ -181,7 +175,9 @@ class RowsTest {
     void aLinkThatACrashLeftToALiveFileIsNotOverwritten() throws IOException {
         apply(effect(Kind.PUT, "a", "1"));
         checkpoint();
-        Files.createLink(root.resolve(ROWS).resolve(RocksCheckpointFile.NAME), root.resolve(onlyTable()));
+        Files.createLink(
+                root.resolve(ROWS).resolve(Manifest.nameOf(3, Database.IMMUTABLE_SUFFIX)), root.resolve(onlyTable()));
+        restart();
         apply(effect(Kind.PUT, "b", "2"));
         checkpoint();
         restart();
@@ -201,7 +197,7 @@ class RowsTest {
         apply(effect(Kind.PUT, "a", "old rows"));
         checkpoint();
         rows.database().close();
-        Files.delete(root.resolve(ROWS).resolve("CURRENT"));
+        Files.delete(root.resolve(onlyTable()));
         restart();
         assertThat(rows.get(KeyView.of(key("a")))).isEqualTo(text("snapshot"));
         assertThat(disk.list("stores/s")).containsExactly("rows");

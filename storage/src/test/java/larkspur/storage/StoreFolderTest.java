@@ -17,8 +17,8 @@ class StoreFolderTest {
 
     @Test
     void aStartAfterDamageFindsTheDamageInOtherStoresToo() throws IOException {
-        try (FileDisk disk = new FileDisk(root);
-                RocksEngine engine = new RocksEngine(disk)) {
+        try (FileDisk disk = new FileDisk(root)) {
+            SortedEngine engine = new SortedEngine(disk, Fixtures.MERGES);
             for (String store : List.of("found", "unnoticed", "sound")) {
                 try (Database rows =
                         new StoreFolder(disk, engine, store).recover(true).database()) {

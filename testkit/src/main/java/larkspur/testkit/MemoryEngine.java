@@ -20,7 +20,7 @@ import larkspur.storage.Position;
 import org.jspecify.annotations.Nullable;
 
 /**
- * RocksDB's stand-in: a sorted map that saves each checkpoint as one more immutable file. Its files are on the simulated
+ * The real engine's stand-in: a sorted map that saves each checkpoint as one more immutable file. Its files are on the simulated
  * disk, so crashes, wipes and snapshots treat them as they would the real ones.
  */
 public final class MemoryEngine implements Database.Engine {
@@ -87,7 +87,7 @@ public final class MemoryEngine implements Database.Engine {
             this.folder = folder;
         }
 
-        /** Using a closed RocksDB crashes the JVM, so the simulation must notice too. */
+        /** Using a closed database stops a node, so the simulation must notice too. */
         private NavigableMap<Key, ByteString> rows() {
             if (closed) {
                 throw new AssertionError(folder + " was used after it was closed");
@@ -112,14 +112,13 @@ public final class MemoryEngine implements Database.Engine {
 
         @Override
         public void write(Stream<Effect> stream, Position position) {
-            List<Effect> effects = stream.toList();
-            ByteString encoded = Effects.encode(effects);
+            ByteString encoded = Effects.encode(stream.toList());
             byte[] bytes = new byte[HEADER_BYTES + encoded.size()];
             ByteBuffer file = ByteBuffer.wrap(bytes);
             encoded.copyTo(file.putInt(0).putInt(position.term()).putLong(position.index()));
             file.putInt(0, Checksum.of(bytes));
             save("%s/%012d%s".formatted(folder, position.index(), IMMUTABLE_SUFFIX), bytes);
-            apply(effects, position);
+            apply(Effects.decode(encoded), position);
         }
 
         void apply(List<Effect> effects, Position position) {

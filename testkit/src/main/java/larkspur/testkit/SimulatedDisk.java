@@ -109,6 +109,14 @@ public final class SimulatedDisk implements Disk {
     }
 
     @Override
+    public void link(String from, String to) {
+        change();
+        if (!files.containsKey(from) || files.putIfAbsent(to, files.get(from)) != null) {
+            throw new StorageFailure("Could not link " + from + " to " + to);
+        }
+    }
+
+    @Override
     public void delete(String path) {
         for (String file : tree(path)) {
             change();

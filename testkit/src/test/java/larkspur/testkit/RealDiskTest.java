@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Real files, RocksDB and background threads, under the simulated clock and network. */
+/** Real files and background threads, under the simulated clock and network. */
 class RealDiskTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
     private static final Limits LIMITS = new Limits(32 << 10, 4, 400 << 10, Duration.ofSeconds(1), 4 << 10, 4 << 20);

@@ -12,7 +12,7 @@ import larkspur.rules.Transaction;
 
 /**
  * A shard's events for other systems. Each commits with the change that it tells of, and stays until a broker has it. They are
- * ordinary rows, so those that leave promptly never reach RocksDB, and a backlog spills to it.
+ * ordinary rows, so those that leave promptly never reach a file, and a backlog spills to disk.
  */
 final class FeedOutbox {
     private static final Cell<FeedBounds> BOUNDS = new Cell<>('g', FeedBounds.getDefaultInstance());

@@ -1,0 +1,56 @@
+package larkspur.storage;
+
+import java.nio.ByteBuffer;
+import larkspur.platform.Disk;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * A few KiB of a sorted file's rows, which are compressed, checked and read as one. Stored, it is the rows' length, the rows in
+ * LZ4's block format, and a checksum. Rows are encoded as a log entry's effects are. One object serves for many blocks in turn.
+ */
+final class Block {
+    /** A list decompresses a whole block to find one order, while smaller blocks compress worse and need a larger index. */
+    static final int USUAL_BYTES = 4096;
+
+    private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+    private static final LZ4Compressor COMPRESSOR = LZ4.fastCompressor();
+    private static final LZ4SafeDecompressor DECOMPRESSOR = LZ4.safeDecompressor();
+
+    /** A block ends with the row that fills it, so it is always a little over the usual size. */
+    private static final int ROOM = 2 * USUAL_BYTES;
+
+    final EffectReader row = new EffectReader();
+    private byte[] stored = new byte[ROOM];
+    private byte[] rows = new byte[ROOM];
+
+    static int mostStoredBytes(int rowBytes) {
+        return Integer.BYTES + COMPRESSOR.maxCompressedLength(rowBytes) + Sealed.CHECKSUM_BYTES;
+    }
+
+    static void store(byte[] rows, int length, ByteBuffer out) {
+        int start = out.position();
+        out.putInt(length);
+        int packed =
+                COMPRESSOR.compress(rows, 0, length, out.array(), out.arrayOffset() + out.position(), out.remaining());
+        Sealed.seal(out.position(out.position() + packed), start);
+    }
+
+    /** Leaves {@link #row} before the first row. */
+    void load(Disk.File file, long offset, int length, String path) {
+        stored = withRoom(stored, length);
+        file.read(offset, stored, length);
+        ByteBuffer packed = Sealed.check(stored, length, path);
+        int rowBytes = packed.getInt();
+        rows = withRoom(rows, rowBytes);
+        DECOMPRESSOR.decompress(stored, packed.position(), packed.remaining(), rows, 0, rowBytes);
+        row.over(rows, 0, rowBytes);
+    }
+
+    /** An array that grew for a large row is given up at the next usual block. */
+    private static byte[] withRoom(byte[] bytes, int length) {
+        int room = Math.max(ROOM, length);
+        return bytes.length == room ? bytes : new byte[room];
+    }
+}

@@ -1,0 +1,86 @@
+package larkspur.storage;
+
+import java.util.Deque;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Walks one sorted file's rows and deletes, up to a bound. It reads no block that the index shows to be of no use. */
+final class FileCursor {
+    /** The file's place among a store's, where the newest has 0. */
+    final int age;
+
+    private final SortedFile file;
+    private final @Nullable Key to;
+    private final Deque<Block> spareBlocks;
+    private @Nullable Block block;
+    private int sectionNumber;
+    private int blockNumber;
+
+    FileCursor(SortedFile file, int age, @Nullable Key to, Deque<Block> spareBlocks) {
+        this.file = file;
+        this.age = age;
+        this.to = to;
+        this.spareBlocks = spareBlocks;
+    }
+
+    /** The current row, after a move that returned true. */
+    EffectReader row() {
+        return Objects.requireNonNull(block).row;
+    }
+
+    /** @param prefixHash the filters' hash of the prefix that all wanted rows have, if they share one */
+    boolean seek(Key from, long head, OptionalLong prefixHash) {
+        sectionNumber = file.sectionOf(from, head);
+        Section section = sectionNumber < 0 ? null : file.sections[sectionNumber];
+        if (section == null
+                || section.table != from.table()
+                || (prefixHash.isPresent() && !section.mayHold(prefixHash.getAsLong()))) {
+            return nextSection() && next();
+        }
+        if (!load(section.blockOf(from))) {
+            return false;
+        }
+        while (next()) {
+            if (row().compareTo(from) >= 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean next() {
+        while (!row().nextWithoutHash()) {
+            boolean lastBlock = blockNumber + 1 == file.sections[sectionNumber].place.blocks();
+            if (!(lastBlock ? nextSection() : load(blockNumber + 1))) {
+                return false;
+            }
+        }
+        return to == null || row().compareTo(to) < 0;
+    }
+
+    private boolean nextSection() {
+        return file.hasSectionBefore(++sectionNumber, to) && load(0);
+    }
+
+    private boolean load(int number) {
+        Section section = file.sections[sectionNumber];
+        if (to != null && !section.mayStartBefore(number, to)) {
+            return false;
+        }
+        if (block == null) {
+            block = spareBlocks.isEmpty() ? new Block() : spareBlocks.pop();
+        }
+        blockNumber = number;
+        file.load(section, number, block);
+        return true;
+    }
+
+    /** Gives its block back. A seek may follow. */
+    void release() {
+        if (block != null) {
+            spareBlocks.push(block);
+            block = null;
+        }
+    }
+}

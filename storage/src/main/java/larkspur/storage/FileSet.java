@@ -1,0 +1,119 @@
+package larkspur.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
+
+/** A database's open files, and the manifest that names them. Readers never wait for the disk while it changes. */
+final class FileSet implements AutoCloseable {
+    private final Disk disk;
+    private final String folder;
+    /** Whoever reads files holds its read lock, so that none is closed meanwhile. */
+    private final ReadWriteLock use = new ReentrantReadWriteLock();
+
+    private volatile List<SortedFile> files;
+    private volatile Manifest manifest;
+    private long lastNumber;
+
+    FileSet(Disk disk, String folder, Manifest manifest) {
+        this.disk = disk;
+        this.folder = folder;
+        this.manifest = manifest;
+        this.lastNumber = manifest.number();
+        List<SortedFile> opened = new ArrayList<>();
+        try {
+            manifest.files().forEach(name -> opened.add(new SortedFile(disk, folder, name)));
+        } catch (StorageFailure failure) {
+            opened.forEach(SortedFile::close);
+            throw failure;
+        }
+        this.files = List.copyOf(opened);
+    }
+
+    /** The files, newest first. Only the merging thread may read them without {@link #acquire}. */
+    List<SortedFile> files() {
+        return files;
+    }
+
+    /** The files stay open until the same thread calls {@link #release}. */
+    List<SortedFile> acquire() {
+        use.readLock().lock();
+        return files;
+    }
+
+    void release() {
+        use.readLock().unlock();
+    }
+
+    Position checkpoint() {
+        return manifest.checkpoint();
+    }
+
+    /** Writes and opens a file that is not yet part of the set. A failure leaves no file. */
+    SortedFile write(boolean oldest, Consumer<SortedFileWriter> rows) {
+        String name = Manifest.nameOf(nextNumber(), Database.IMMUTABLE_SUFFIX);
+        try (SortedFileWriter writer = new SortedFileWriter(disk.open(folder + "/" + name))) {
+            rows.accept(writer);
+            writer.finish(oldest);
+            return new SortedFile(disk, folder, name);
+        } catch (StorageFailure | RuntimeException failure) {
+            disk.delete(folder + "/" + name);
+            throw failure;
+        }
+    }
+
+    private synchronized long nextNumber() {
+        return ++lastNumber;
+    }
+
+    synchronized void add(SortedFile newest, Position checkpoint) {
+        commit(Stream.concat(Stream.of(newest), files.stream()).toList(), checkpoint);
+    }
+
+    /** Puts one file in the place of some adjacent ones, and deletes those. */
+    void replace(List<SortedFile> inputs, SortedFile merged) {
+        synchronized (this) {
+            List<SortedFile> next = new ArrayList<>(files);
+            next.set(next.indexOf(inputs.getFirst()), merged);
+            next.removeAll(inputs);
+            commit(List.copyOf(next), checkpoint());
+        }
+        awaitEarlierReaders();
+        for (SortedFile input : inputs) {
+            input.close();
+            disk.delete(folder + "/" + input.name);
+        }
+    }
+
+    /** Once the lock has been free, no reader has an earlier list. Holding it any longer would stop the loop. */
+    @SuppressWarnings("LockNotBeforeTry")
+    private void awaitEarlierReaders() {
+        use.writeLock().lock();
+        use.writeLock().unlock();
+    }
+
+    private void commit(List<SortedFile> next, Position checkpoint) {
+        Manifest earlier = manifest;
+        Manifest later = new Manifest(
+                nextNumber(), checkpoint, next.stream().map(file -> file.name).toList());
+        later.write(disk, folder);
+        files = next;
+        manifest = later;
+        disk.delete(folder + "/" + earlier.name());
+    }
+
+    synchronized void export(String target) {
+        manifest.files().forEach(name -> disk.link(folder + "/" + name, target + "/" + name));
+        manifest.write(disk, target);
+    }
+
+    @Override
+    public void close() {
+        files.forEach(SortedFile::close);
+    }
+}

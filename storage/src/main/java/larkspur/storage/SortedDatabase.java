@@ -1,0 +1,153 @@
+package larkspur.storage;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sorted file for each checkpoint, of which a newer hides an older. It needs no write-ahead log, since the shared log holds all
+ * that follows the checkpoint, and no cache of blocks, since the system's page cache holds the files.
+ */
+final class SortedDatabase implements Database {
+    private final FileSet files;
+    private final Merger merger;
+    private final Runnable onDamage;
+
+    // Only the loop uses these.
+    private final FilterPrefetch prefetch = new FilterPrefetch();
+    private final Block block = new Block();
+    private final Deque<Block> spareBlocks = new ArrayDeque<>();
+
+    SortedDatabase(FileSet files, Executor merges, Runnable onDamage) {
+        this.files = files;
+        this.onDamage = onDamage;
+        this.merger = new Merger(files, merges, onDamage);
+        merger.consider();
+    }
+
+    @Override
+    public @Nullable ByteString get(Key key) {
+        long head = key.head();
+        long hash = BloomFilter.hash(key.bytes(), 0, key.bytes().length);
+        List<SortedFile> newestFirst = files.acquire();
+        try {
+            prefetch.run(newestFirst, key, hash);
+            for (SortedFile file : newestFirst) {
+                if (file.find(key, head, hash, block)) {
+                    return block.row.kind == Effect.Kind.DELETE ? null : block.row.value();
+                }
+                if (file.ranges.endOf(key) != null) {
+                    return null;
+                }
+            }
+            return null;
+        } catch (Corruption damage) {
+            throw reported(damage);
+        } finally {
+            files.release();
+        }
+    }
+
+    @Override
+    public Cursor cursor(Key from, Key to) {
+        List<SortedFile> newestFirst = files.acquire();
+        if (from.sharesPrefix(to)) {
+            prefetch.run(newestFirst, from, BloomFilter.prefixHash(from));
+        }
+        return new LiveRows(new MergedFiles(newestFirst, from, to, spareBlocks));
+    }
+
+    @Override
+    public Position checkpoint() {
+        return files.checkpoint();
+    }
+
+    @Override
+    public void write(Stream<Effect> effects, Position checkpoint) {
+        merger.keepUp();
+        Pace pace = new Pace();
+        SortedFile file = files.write(
+                false,
+                writer -> effects.forEachOrdered(effect -> {
+                    if (effect.kind() == Effect.Kind.DELETE_RANGE) {
+                        writer.countHidden(rowsBetween(effect.key(), Key.of(effect.value())));
+                    }
+                    writer.add(effect);
+                    pace.step();
+                }));
+        files.add(file, checkpoint);
+        merger.consider();
+    }
+
+    private long rowsBetween(Key from, Key to) {
+        List<SortedFile> all = files.acquire();
+        try {
+            return all.stream().mapToLong(file -> file.rowsBetween(from, to)).sum();
+        } finally {
+            files.release();
+        }
+    }
+
+    @Override
+    public void export(String folder) {
+        files.export(folder);
+    }
+
+    @Override
+    public void close() {
+        if (merger.stop()) {
+            files.close();
+        }
+    }
+
+    private Corruption reported(Corruption damage) {
+        onDamage.run();
+        return damage;
+    }
+
+    /** Leaves out the deletes. */
+    private final class LiveRows implements Cursor {
+        private final MergedFiles rows;
+
+        LiveRows(MergedFiles rows) {
+            this.rows = rows;
+        }
+
+        @Override
+        public @Nullable Key seek(Key from) {
+            return move(from);
+        }
+
+        @Override
+        public @Nullable Key next() {
+            return move(null);
+        }
+
+        private @Nullable Key move(@Nullable Key from) {
+            try {
+                boolean more = from == null ? rows.next() : rows.seek(from);
+                while (more && rows.row().kind == Effect.Kind.DELETE) {
+                    more = rows.next();
+                }
+                return more ? rows.row().toKey() : null;
+            } catch (Corruption damage) {
+                throw reported(damage);
+            }
+        }
+
+        @Override
+        public ByteString value() {
+            return rows.row().value();
+        }
+
+        @Override
+        public void close() {
+            rows.close();
+            files.release();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package larkspur.storage;
+
+import java.util.List;
+import java.util.concurrent.Executor;
+import larkspur.platform.Disk;
+
+/** A node's databases of sorted files, which share one thread for merges. */
+public final class SortedEngine implements Database.Engine {
+    private final Disk disk;
+    private final Executor merges;
+
+    /** The executor must run its tasks one after another. */
+    public SortedEngine(Disk disk, Executor merges) {
+        this.disk = disk;
+        this.merges = merges;
+    }
+
+    @Override
+    public Database open(String folder, Runnable onDamage) {
+        try {
+            Manifest manifest = Manifest.read(disk, folder).orElseGet(() -> create(folder));
+            FileSet files = new FileSet(disk, folder, manifest);
+            manifest.deleteOtherFiles(disk, folder);
+            return new SortedDatabase(files, merges, onDamage);
+        } catch (Corruption damage) {
+            onDamage.run();
+            throw damage;
+        }
+    }
+
+    private Manifest create(String folder) {
+        Manifest manifest;
+        if (disk instanceof FileDisk real && RocksImport.isNeeded(disk, folder)) {
+            manifest = RocksImport.copy(real, folder);
+        } else {
+            requireNoFiles(folder);
+            manifest = new Manifest(0, Position.START, List.of());
+        }
+        manifest.write(disk, folder);
+        return manifest;
+    }
+
+    /** A database gets a manifest before its first file. */
+    private void requireNoFiles(String folder) {
+        if (disk.list(folder).stream().anyMatch(name -> name.endsWith(Database.IMMUTABLE_SUFFIX))) {
+            throw new Corruption("The rows in " + folder + " are damaged: the manifest is missing");
+        }
+    }
+
+    /** A folder without a manifest passes: opening it either reads all of it or finds the damage. */
+    @Override
+    public void verify(String folder, Runnable onDamage) {
+        try {
+            for (String name : Manifest.read(disk, folder).map(Manifest::files).orElse(List.of())) {
+                try (SortedFile file = new SortedFile(disk, folder, name)) {
+                    file.verify();
+                }
+            }
+        } catch (Corruption damage) {
+            onDamage.run();
+            throw damage;
+        }
+    }
+}

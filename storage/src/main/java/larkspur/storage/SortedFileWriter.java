@@ -1,0 +1,147 @@
+package larkspur.storage;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import larkspur.platform.Disk;
+
+/** Writes a {@link SortedFile}, from rows that come in order. */
+final class SortedFileWriter implements AutoCloseable {
+    private static final int BUFFER_BYTES = 128 << 10;
+
+    /** Otherwise the log's sync would wait behind a whole file that is written out at once. */
+    private static final int BYTES_BETWEEN_SYNCS = 1 << 20;
+
+    private final Disk.File file;
+    private final EffectBuffer encoder = new EffectBuffer();
+    private final SectionBuilder section = new SectionBuilder();
+    private final List<Section.Place> sections = new ArrayList<>();
+    private final DeletedRanges ranges = new DeletedRanges();
+    private byte[] block = new byte[2 * Block.USUAL_BYTES];
+    private int blockBytes;
+    private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+    private long writtenBytes;
+    private long syncedBytes;
+    private long rowsOverOlder;
+    private long rowsInRanges;
+
+    SortedFileWriter(Disk.File file) {
+        this.file = file;
+    }
+
+    void add(Effect effect) {
+        if (effect.kind() == Effect.Kind.DELETE_RANGE) {
+            ranges.add(effect);
+            return;
+        }
+        EffectReader row = encoder.add(effect.kind(), effect.key().toByteString(), effect.value());
+        row.nextWithoutHash();
+        add(row);
+        encoder.clear();
+    }
+
+    void add(EffectReader row) {
+        if (section.endsBefore(row, sizeBytes())) {
+            endSection();
+        }
+        section.add(row, blockBytes == 0, sizeBytes());
+        int length = row.valueEnd - row.effectAt;
+        if (length > block.length - blockBytes) {
+            block = Arrays.copyOf(block, Block.USUAL_BYTES + length);
+        }
+        System.arraycopy(row.bytes, row.effectAt, block, blockBytes, length);
+        blockBytes += length;
+        rowsOverOlder += row.kind == Effect.Kind.INSERT ? 0 : 1;
+        if (blockBytes >= Block.USUAL_BYTES) {
+            endBlock();
+        }
+    }
+
+    /** Notes about how many rows of older files the deleted ranges hide. */
+    void countHidden(long rows) {
+        rowsInRanges += rows;
+    }
+
+    /**
+     * Makes the file durable.
+     *
+     * @param oldest whether no file lies below it, so that it replaces nothing
+     */
+    void finish(boolean oldest) {
+        if (!section.isEmpty()) {
+            endSection();
+        }
+        byte[] directory = directory(oldest ? 0 : rowsOverOlder);
+        reserve(directory.length + Sealed.CHECKSUM_BYTES + Integer.BYTES);
+        int start = buffer.position();
+        Sealed.seal(buffer.put(directory), start).putInt(directory.length + Sealed.CHECKSUM_BYTES);
+        flush();
+        file.sync();
+    }
+
+    private byte[] directory(long replacingRows) {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (DataOutputStream out = new DataOutputStream(bytes)) {
+            out.writeByte(SortedFile.VERSION);
+            out.writeLong(replacingRows);
+            out.writeLong(rowsInRanges);
+            out.writeInt(sections.size());
+            for (Section.Place place : sections) {
+                place.writeTo(out);
+            }
+            Effects.encode(ranges.effects()).writeTo(out);
+        } catch (IOException e) {
+            throw new AssertionError("an array can't fail to be written", e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private void endBlock() {
+        reserve(Block.mostStoredBytes(blockBytes));
+        Block.store(block, blockBytes, buffer);
+        blockBytes = 0;
+        section.endBlock(sizeBytes());
+    }
+
+    private void endSection() {
+        if (blockBytes > 0) {
+            endBlock();
+        }
+        sections.add(
+                section.finish(sizeBytes(), index -> reserve(index.remaining()).put(index)));
+    }
+
+    private long sizeBytes() {
+        return writtenBytes + buffer.position();
+    }
+
+    private ByteBuffer reserve(int bytes) {
+        if (bytes > buffer.remaining()) {
+            flush();
+            if (bytes > buffer.capacity()) {
+                buffer = ByteBuffer.allocate(bytes);
+            }
+        }
+        return buffer;
+    }
+
+    private void flush() {
+        long end = sizeBytes();
+        file.write(writtenBytes, buffer.flip());
+        buffer.clear();
+        writtenBytes = end;
+        if (writtenBytes - syncedBytes >= BYTES_BETWEEN_SYNCS) {
+            file.sync();
+            syncedBytes = writtenBytes;
+        }
+    }
+
+    @Override
+    public void close() {
+        file.close();
+    }
+}
