@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a node's costly work into ticks, so that many orders share one fsync and one packet to each peer. A tick comes at
@@ -30,8 +31,11 @@ public final class Ticker {
         APPLY
     }
 
-    private static final List<Phase> WHOLE = List.of(Phase.values());
-    private static final List<Phase> HURRIED = List.of(Phase.COMMIT, Phase.FLUSH);
+    private static final List<Phase> PHASES = List.of(Phase.values());
+    /** A tick may come this part of a period early, to join a peer's. Of any two nodes, one is then near enough to the other. */
+    private static final double MOST_EARLY = 0.5;
+    /** After joining, the next tick waits this part of a period longer, so that the peer's batch comes first even if a little late. */
+    private static final double GRACE = 1 / 6.0;
 
     private final Loop loop;
     private final Supplier<Duration> period;
@@ -40,14 +44,18 @@ public final class Ticker {
     private boolean scheduled;
     private boolean hurrying;
     private boolean hurryingAll;
+    private boolean joining;
+    private long periodNanos;
     private long nextNanos;
+    /** Null unless a tick is waiting for its time. */
+    private Loop.@Nullable Timer timer;
 
     /** The period, from the start of one tick to the start of the next, is asked for in each tick. */
     public Ticker(Loop loop, Supplier<Duration> period) {
         this.loop = loop;
         this.period = period;
         this.nextNanos = loop.nanoTime();
-        for (Phase phase : WHOLE) {
+        for (Phase phase : PHASES) {
             requested.put(phase, new ArrayList<>());
         }
     }
@@ -63,6 +71,17 @@ public final class Ticker {
         runHurriedSoon();
     }
 
+    /**
+     * A peer's batch has come, and will be synced and acknowledged at once. If a tick is near it runs now, and shares that sync and
+     * that packet. So nodes that follow each other fall into step, with no common clock.
+     */
+    public void joinPeer() {
+        if (timer != null && nextNanos - loop.nanoTime() < MOST_EARLY * periodNanos) {
+            joining = true;
+            runHurriedSoon();
+        }
+    }
+
     private void runHurriedSoon() {
         if (!hurrying) {
             hurrying = true;
@@ -74,40 +93,47 @@ public final class Ticker {
         boolean all = hurryingAll;
         hurrying = false;
         hurryingAll = false;
-        run(HURRIED, all);
+        if (joining && timer != null) {
+            timer.cancel();
+            tick();
+        } else {
+            run(Phase.COMMIT, all);
+            run(Phase.FLUSH, all);
+        }
     }
 
     private void schedule() {
         scheduled = true;
         long wait = nextNanos - loop.nanoTime();
         if (wait > 0) {
-            loop.schedule(Duration.ofNanos(wait), this::tick);
+            timer = loop.schedule(Duration.ofNanos(wait), this::tick);
         } else {
             loop.execute(this::tick);
         }
     }
 
     private void tick() {
+        timer = null;
         if (hasWork()) {
-            nextNanos = loop.nanoTime() + period.get().toNanos();
-            run(WHOLE, true);
+            periodNanos = period.get().toNanos();
+            nextNanos = loop.nanoTime() + periodNanos + (joining ? (long) (GRACE * periodNanos) : 0);
+            PHASES.forEach(phase -> run(phase, true));
         }
+        joining = false;
         scheduled = false;
         if (hasWork()) {
             schedule();
         }
     }
 
-    private void run(List<Phase> phases, boolean all) {
-        for (Phase phase : phases) {
-            queueOf(phase).removeIf(job -> (all || job.hurried) && running.add(job));
-            for (Job job : running) {
-                job.waiting = false;
-                job.hurried = false;
-                job.work.run();
-            }
-            running.clear();
+    private void run(Phase phase, boolean all) {
+        queueOf(phase).removeIf(job -> (all || job.hurried) && running.add(job));
+        for (Job job : running) {
+            job.waiting = false;
+            job.hurried = false;
+            job.work.run();
         }
+        running.clear();
     }
 
     private boolean hasWork() {

@@ -53,6 +53,11 @@ final class GroupCommit {
         committing.hurry();
     }
 
+    /** A leader's entries have come. A tick that is near runs now, and shares their sync. */
+    void joinLeader() {
+        ticker.joinPeer();
+    }
+
     /** Lets the answers and calls that a commit has released leave without waiting for a tick. */
     void hurryAnswers() {
         ticker.hurry();

@@ -55,6 +55,21 @@ class TickerTest {
         assertThat(ran).containsExactly("WORK 0", "link 3", "FLUSH 10");
     }
 
+    @Test
+    void aTickThatIsNearJoinsAPeersBatchAndThenLeavesItTimeToComeFirst() {
+        Ticker.Job seal = job(Phase.SEAL);
+        seal.request();
+        runFor(3);
+        seal.request();
+        ticker.joinPeer();
+        runFor(4);
+        ticker.joinPeer();
+        runFor(1);
+        seal.request();
+        runFor(30);
+        assertThat(ran).containsExactly("SEAL 0", "SEAL 7", "SEAL 18");
+    }
+
     private Ticker.Job job(Phase phase) {
         return ticker.job(phase, () -> ran.add(phase + " " + loop.nanoTime() / 1_000_000));
     }
