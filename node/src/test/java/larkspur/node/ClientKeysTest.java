@@ -70,7 +70,7 @@ class ClientKeysTest {
         passWindows(2);
         Order second = finish("key");
 
-        // Release 0.1.0 copies the digest too, if it leads during an upgrade.
+        // The newer order keeps the key whether or not the restored row still names it.
         for (OrderRow restored : List.of(copy, withDigest)) {
             ORDERS.put(bench.intake, keyOf(first), restored);
             archive(first);

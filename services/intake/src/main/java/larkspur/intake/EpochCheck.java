@@ -16,7 +16,7 @@ import larkspur.rules.Transaction;
 
 /**
  * Makes sure, before an epoch is dropped, that it holds no key whose order is still on the nodes. Release 0.1.0 put a key there as
- * soon as its order was final, and does so whenever it leads a shard during an upgrade, so every epoch is read.
+ * soon as its order was final, and an epoch does not say which release filled it, so every epoch is read.
  *
  * <p>Such a key has its order's stamp but not its customer. So the check first lists these keys by stamp and carries them into the
  * current epoch. If there were any, it then reads the shard's orders, and gives each the key that is listed for it.
