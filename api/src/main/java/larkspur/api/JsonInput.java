@@ -1,23 +1,19 @@
 package larkspur.api;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.ObjectReadContext;
+import larkspur.events.JsonScanner;
 
 /**
  * Reads a body strictly, value by value. What it refuses, it refuses by the field's path, such as {@code lines[1].sku}.
  *
  * <p>The caller always says what must come next, so this only has to recognize that. Whatever else it meets, {@link JsonFaults}
- * names. journal/request-path.md has what this gains over a general parser.
+ * names.
  */
 final class JsonInput {
     /** The largest whole number that every JSON reader holds exactly. */
@@ -27,11 +23,9 @@ final class JsonInput {
     /** Any number of this many digits fits a long. */
     private static final int MAX_DIGITS = 18;
 
-    private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
     private static final byte[] NULL = "null".getBytes(UTF_8);
-    private static final char REPLACEMENT_CHARACTER = '\uFFFD';
-    private static final int DELETE = 0x7f;
-    private static final int END_OF_BODY = -1;
+    private static final char DELETE = 0x7f;
+    private static final int QUOTES = 2;
 
     /** The fields of an object, the required ones first. */
     static final class Shape {
@@ -61,41 +55,44 @@ final class JsonInput {
     }
 
     private final byte[] body;
+    private final JsonScanner in;
+    /** Where the text starts, after any byte order mark. */
     private final int start;
-    private int at;
     /** How many names, values and closing brackets have been begun, which is how a parser counts tokens. */
     private int token;
 
     JsonInput(byte[] body) {
-        if (new String(body, UTF_8).indexOf(REPLACEMENT_CHARACTER) >= 0) {
-            checkUtf8(body);
-        }
         this.body = body;
-        skip(BYTE_ORDER_MARK);
-        this.start = at;
+        this.in = new JsonScanner(body);
+        this.start = in.position();
+        if (!in.isUtf8()) {
+            throw notUtf8(body);
+        }
     }
 
-    private static void checkUtf8(byte[] body) {
+    private static Problem notUtf8(byte[] body) {
         ByteBuffer bytes = ByteBuffer.wrap(body);
-        if (UTF_8.newDecoder()
-                .decode(bytes, CharBuffer.allocate(body.length), true)
-                .isError()) {
-            throw Problem.invalid("body", "is not UTF-8, at byte " + bytes.position());
-        }
+        UTF_8.newDecoder().decode(bytes, CharBuffer.allocate(body.length), true);
+        return Problem.invalid("body", "is not UTF-8, at byte " + bytes.position());
     }
 
     /** Reads the whole body as one object. */
     void document(Shape shape, Consumer<String> field) {
         token++;
-        object(shape, field);
-        if (peek() != END_OF_BODY) {
+        try {
+            object(shape, field);
+        } catch (JsonScanner.Malformed e) {
+            throw faults().syntaxError();
+        }
+        if (in.peek() != JsonScanner.END) {
             throw faults().syntaxError();
         }
     }
 
     /** Calls {@code field} to read each value. An optional field that is null counts as absent. */
     void object(Shape shape, Consumer<String> field) {
-        open('{', "an object");
+        expectType('{', "an object");
+        in.advance();
         int seen = 0;
         while (hasEntry('}', seen == 0)) {
             int index = name(shape, seen);
@@ -106,9 +103,9 @@ final class JsonInput {
                 throw invalid("is given twice");
             }
             seen |= 1 << index;
-            punctuation(':');
+            in.expect(':');
             token++;
-            if (index < shape.required || peek() != 'n' || !skip(NULL)) {
+            if (index < shape.required || in.peek() != 'n' || !in.skip(NULL)) {
                 field.accept(shape.names.get(index));
             }
         }
@@ -119,7 +116,8 @@ final class JsonInput {
     }
 
     void array(int maxSize, Runnable element) {
-        open('[', "an array");
+        expectType('[', "an array");
+        in.advance();
         int size = 0;
         while (hasEntry(']', size == 0)) {
             if (++size > maxSize) {
@@ -134,18 +132,20 @@ final class JsonInput {
 
     /** A fraction is refused even if it is zero: a price of 20.00 was hardly meant as 20 cents. */
     long integer(long min, long max) {
-        boolean negative = peek() == '-';
-        at += negative ? 1 : 0;
-        int first = at;
-        long value = 0;
-        for (; current() >= '0' && current() <= '9'; at++) {
-            value = 10 * value + (current() - '0');
+        boolean negative = in.peek() == '-';
+        if (negative) {
+            in.advance();
         }
-        int digits = at - first;
+        int first = in.position();
+        long value = 0;
+        for (; in.current() >= '0' && in.current() <= '9'; in.advance()) {
+            value = 10 * value + (in.current() - '0');
+        }
+        int digits = in.position() - first;
         if (digits == 0 || (digits > 1 && body[first] == '0')) {
             throw faults().wrongType(token, "a whole number");
         }
-        if (current() == '.' || current() == 'e' || current() == 'E') {
+        if (in.current() == '.' || in.current() == 'e' || in.current() == 'E') {
             throw invalid("must be a whole number, without a point or exponent");
         }
         value = negative ? -value : value;
@@ -165,21 +165,21 @@ final class JsonInput {
 
     /** A value that the API gave out, of any length. Its reader checks it. */
     String opaque() {
-        open('"', "a string");
-        return restOfString();
+        expectType('"', "a string");
+        return in.string();
     }
 
     /** Empty if it is blank, as a form sends a field that was left out. */
     String textOrEmpty() {
-        open('"', "a string");
-        int first = at;
-        int end = endOfPrintableAscii(first);
-        // Most texts are of this kind, which no check below could refuse.
-        if (end < body.length && body[end] == '"' && body[first] != ' ' && end - first <= MAX_TEXT_CHARACTERS) {
-            at = end + 1;
-            return new String(body, first, end - first, ISO_8859_1);
-        }
-        return checked(restOfString());
+        in.peek();
+        int from = in.position();
+        String text = opaque();
+        // A text with one character for each of its bytes is ASCII without escapes, as most are, and has little left to
+        // check.
+        boolean plain = in.position() - from == text.length() + QUOTES;
+        boolean fine =
+                plain && text.length() <= MAX_TEXT_CHARACTERS && !text.startsWith(" ") && text.indexOf(DELETE) < 0;
+        return fine ? text : checked(text);
     }
 
     /** A refusal of the value that is being read. */
@@ -209,101 +209,24 @@ final class JsonInput {
 
     /** Returns the name's index in the shape, or -1. Fields mostly come in the shape's order, so the search starts there. */
     private int name(Shape shape, int seen) {
-        if (peek() != '"') {
-            throw faults().syntaxError();
-        }
+        in.peek();
         for (int i = Integer.numberOfTrailingZeros(~seen); i < shape.quotedNames.length; i++) {
-            if (skip(shape.quotedNames[i])) {
+            if (in.skip(shape.quotedNames[i])) {
                 return i;
             }
         }
-        at++;
-        return shape.names.indexOf(restOfString());
+        return shape.names.indexOf(in.string());
     }
 
-    /** Stops at an escape too. The bytes of other characters are negative. */
-    private int endOfPrintableAscii(int from) {
-        int end = from;
-        while (end < body.length && body[end] >= ' ' && body[end] != '"' && body[end] != '\\' && body[end] != DELETE) {
-            end++;
-        }
-        return end;
-    }
-
-    /** Reads on from just after an opening quote. */
-    private String restOfString() {
-        int first = at;
-        boolean escaped = false;
-        for (; current() != '"'; at++) {
-            if (current() < ' ') {
-                throw faults().syntaxError();
-            }
-            if (current() == '\\') {
-                escaped = true;
-                at++;
-            }
-        }
-        at++;
-        return escaped ? unescape(first - 1, at) : new String(body, first, at - 1 - first, UTF_8);
-    }
-
-    private String unescape(int from, int to) {
-        try (JsonParser parser =
-                Json.FACTORY.createParser(ObjectReadContext.empty(), new String(body, from, to - from, UTF_8))) {
-            parser.nextToken();
-            return parser.getString();
-        } catch (JacksonException e) {
-            throw faults().syntaxError();
-        }
-    }
-
-    private void open(char first, String wanted) {
-        if (peek() != first) {
+    private void expectType(char first, String wanted) {
+        if (in.peek() != first) {
             throw faults().wrongType(token, wanted);
         }
-        at++;
     }
 
-    /** Moves to the next entry of an object or array, or past its end. */
     private boolean hasEntry(char closing, boolean first) {
         token++;
-        if (peek() == closing) {
-            at++;
-            return false;
-        }
-        if (!first) {
-            punctuation(',');
-        }
-        return true;
-    }
-
-    private void punctuation(char wanted) {
-        if (peek() != wanted) {
-            throw faults().syntaxError();
-        }
-        at++;
-    }
-
-    /** Moves past the bytes if they come next. */
-    private boolean skip(byte[] wanted) {
-        int end = at + wanted.length;
-        boolean found = end <= body.length && Arrays.equals(body, at, end, wanted, 0, wanted.length);
-        at = found ? end : at;
-        return found;
-    }
-
-    /** Moves past white space. */
-    private int peek() {
-        int next = current();
-        while (next <= ' ' && (next == ' ' || next == '\n' || next == '\r' || next == '\t')) {
-            at++;
-            next = current();
-        }
-        return next;
-    }
-
-    private int current() {
-        return at < body.length ? body[at] & 0xff : END_OF_BODY;
+        return in.hasEntry(closing, first);
     }
 
     private JsonFaults faults() {

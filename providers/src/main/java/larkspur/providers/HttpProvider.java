@@ -24,7 +24,7 @@ public final class HttpProvider implements Provider {
     private final List<HttpClient> regions;
     private final Duration timeout;
     private final CallBodies bodies = new CallBodies();
-    private final Function<byte[], Answer> readVerdict = new Verdicts()::read;
+
     private final Map<Call.Operation, String> paths = new HashMap<>();
     /** A ping names no customer, so it goes where a call last failed. */
     private HttpClient suspect;
@@ -41,7 +41,11 @@ public final class HttpProvider implements Provider {
         String id = new OrderRef(order.key()).id();
         String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
         Headers headers = traced(order, JSON.with("idempotency-key", call.key().text(id, call.operation())));
-        exchange(order, new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)), readVerdict, callback);
+        exchange(
+                order,
+                new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)),
+                Verdicts::read,
+                callback);
     }
 
     @Override

@@ -3,37 +3,20 @@ package larkspur.providers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ethlo.time.ITU;
-import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import larkspur.events.JsonScanner;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.calls.Provider.Answer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.core.json.JsonFactory;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Reads providers' answers. One that can't be read in full leaves the call in doubt. Unknown fields are passed over. */
 final class Verdicts {
-    private static final JsonFactory JSON = JsonFactory.builder()
-            .recyclerPool(JsonRecyclerPools.threadLocalPool())
-            .build();
     private static final Answer UNREADABLE = new Provider.InDoubt("the answer can't be read");
-
-    /** Longer than a result alone, and shorter than one with a time. */
-    private static final int MOST_BARE_BYTES = 40;
-
-    private static final int MOST_REMEMBERED = 32;
 
     /** Of a result, an operation, a key or a tracking number, all of which get stored. A key may be this long. */
     private static final int MOST_FIELD_BYTES = 255;
@@ -48,7 +31,7 @@ final class Verdicts {
         }
     }
 
-    private final Map<ByteBuffer, Answer> bare = new HashMap<>();
+    private Verdicts() {}
 
     private static final class Body {
         @Nullable
@@ -67,31 +50,19 @@ final class Verdicts {
         String trackingNumber;
     }
 
-    /** Half of all answers are one of a few words, whose reading costs less than setting a parser up. Those are read once. */
-    Answer read(byte[] json) {
-        if (json.length > MOST_BARE_BYTES) {
-            return parse(json);
-        }
-        if (bare.size() > MOST_REMEMBERED) {
-            bare.clear();
-        }
-        return bare.computeIfAbsent(ByteBuffer.wrap(json), _ -> parse(json));
-    }
-
-    private static Answer parse(byte[] json) {
-        return whole(json, parser -> answer(body(parser)));
+    static Answer read(byte[] json) {
+        return whole(json, in -> answer(body(in)));
     }
 
     static Answer list(byte[] json) {
-        return whole(json, parser -> {
-            expect(parser, JsonToken.START_OBJECT);
+        return whole(json, in -> {
+            in.expect('{');
             Answer answer = UNREADABLE;
-            for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-                parser.nextToken();
-                if (name.equals("verdicts")) {
-                    answer = verdicts(parser);
+            for (boolean first = true; in.hasEntry('}', first); first = false) {
+                if (in.name().equals("verdicts")) {
+                    answer = verdicts(in);
                 } else {
-                    parser.skipChildren();
+                    in.skipValue();
                 }
             }
             return answer;
@@ -108,14 +79,14 @@ final class Verdicts {
                 .orElseGet(Provider.Blocked::new);
     }
 
-    private static Answer verdicts(JsonParser parser) {
-        expect(parser, JsonToken.START_ARRAY);
+    private static Answer verdicts(JsonScanner in) {
+        in.expect('[');
         List<Verdict> verdicts = new ArrayList<>();
         int bytes = 0;
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-            Body body = body(parser);
+        for (boolean first = true; in.hasEntry(']', first); first = false) {
+            Body body = body(in);
             if (body.key == null || body.result == null) {
-                throw new StreamReadException(parser, "Expected a key and a result");
+                throw new JsonScanner.Malformed();
             }
             if (answer(body) instanceof Provider.Decided(Verdict verdict)) {
                 verdicts.add(verdict.toBuilder()
@@ -131,33 +102,32 @@ final class Verdicts {
         return new Provider.Listed(verdicts);
     }
 
-    private static Body body(JsonParser parser) {
-        expect(parser, JsonToken.START_OBJECT);
+    private static Body body(JsonScanner in) {
+        in.expect('{');
         Body body = new Body();
-        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
-            parser.nextToken();
+        for (boolean first = true; in.hasEntry('}', first); first = false) {
+            String name = in.name();
             switch (name) {
-                case "key" -> body.key = text(parser);
-                case "operation" -> body.operation = text(parser);
-                case "result" -> body.result = text(parser);
-                case "expires_at" -> body.expiresAt = text(parser);
-                case "tracking_number" -> body.trackingNumber = text(parser);
-                default -> parser.skipChildren();
+                case "key" -> body.key = text(in, name);
+                case "operation" -> body.operation = text(in, name);
+                case "result" -> body.result = text(in, name);
+                case "expires_at" -> body.expiresAt = text(in, name);
+                case "tracking_number" -> body.trackingNumber = text(in, name);
+                default -> in.skipValue();
             }
         }
         return body;
     }
 
-    private static @Nullable String text(JsonParser parser) {
-        if (parser.currentToken().isStructStart()) {
-            throw new StreamReadException(parser, "Expected text");
-        }
-        String text = parser.getValueAsString();
+    /** A number passes for text, since a tracking number may be one. */
+    private static @Nullable String text(JsonScanner in, String name) {
+        boolean quoted = in.peek() == '"';
+        String text = quoted ? in.string() : in.literal();
         // A character takes at most three bytes, so the usual short text need not be encoded.
-        if (text != null && 3 * text.length() > MOST_FIELD_BYTES && text.getBytes(UTF_8).length > MOST_FIELD_BYTES) {
-            throw new TooLarge(parser.currentName(), MOST_FIELD_BYTES);
+        if (3 * text.length() > MOST_FIELD_BYTES && text.getBytes(UTF_8).length > MOST_FIELD_BYTES) {
+            throw new TooLarge(name, MOST_FIELD_BYTES);
         }
-        return text;
+        return quoted || !text.equals("null") ? text : null;
     }
 
     private static Answer answer(Body body) {
@@ -177,21 +147,18 @@ final class Verdicts {
         return new Provider.Decided(verdict.build());
     }
 
-    private static Answer whole(byte[] json, Function<JsonParser, Answer> reading) {
-        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), json)) {
-            parser.nextToken();
-            Answer answer = reading.apply(parser);
-            return parser.nextToken() == null ? answer : UNREADABLE;
-        } catch (TooLarge e) {
-            return new Provider.InDoubt(String.valueOf(e.getMessage()));
-        } catch (JacksonException | DateTimeException e) {
+    private static Answer whole(byte[] json, Function<JsonScanner, Answer> reading) {
+        JsonScanner in = new JsonScanner(json);
+        if (!in.isUtf8()) {
             return UNREADABLE;
         }
-    }
-
-    private static void expect(JsonParser parser, JsonToken token) {
-        if (parser.currentToken() != token) {
-            throw new StreamReadException(parser, "Expected " + token);
+        try {
+            Answer answer = reading.apply(in);
+            return in.peek() == JsonScanner.END ? answer : UNREADABLE;
+        } catch (TooLarge e) {
+            return new Provider.InDoubt(String.valueOf(e.getMessage()));
+        } catch (JsonScanner.Malformed | DateTimeException e) {
+            return UNREADABLE;
         }
     }
 }
