@@ -52,3 +52,6 @@ After that reading, the simulation came to match keys with orders one by one, an
 The simulation's `Excuses`, and `Closing`'s dismissal of expired captures, were read by the author of the pipeline's change, who did not write them, and accepted. Three excuses apply only to
 seeds with a restore or with holds of seconds, which are new, and the fourth only to the new reason `hold_expired` under a stepped clock. One marks a real limit: an order is shipped
 and not charged if payment is down from its booking until its hold expires.
+
+Two tests had not been run after the changes that outdated them. `UncertainPaymentTest` now expects the contract's finding too for a rejected order whose charge is
+unknown. `PackerTest` now wraps its random bytes in a row, since the archive reads a basket's size to end a page. Its draws and assertions are the same.

@@ -21,6 +21,7 @@ import larkspur.archive.v1.Block;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Slice;
 import larkspur.rules.Bytes;
 import org.junit.jupiter.api.Test;
@@ -138,7 +139,10 @@ class PackerTest {
             ByteString key = OrderRef.of(anyCustomer(), random.nextInt(2000)).key();
             Copy copy = Copy.newBuilder()
                     .setKey(key)
-                    .setRow(Bytes.of(random.nextLong()))
+                    .setRow(OrderRow.newBuilder()
+                            .setBasket(Bytes.of(random.nextLong()))
+                            .build()
+                            .toByteString())
                     .build();
             model.put(key, copy);
             batches.computeIfAbsent(slices.higherEntry(key).getValue(), _ -> new TreeMap<>(Bytes::compare))

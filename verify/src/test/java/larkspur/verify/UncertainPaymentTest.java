@@ -99,7 +99,8 @@ class UncertainPaymentTest {
                         accepted()
                                 .got(100, "authorize", "declined")
                                 .end(rejected("payment_declined").setCharge("unknown")),
-                        P15),
+                        P15,
+                        CONTRACT),
                 breaks(
                         "charged, then unknown",
                         happy().read(500, confirmed().setVersion(30)).read(600, unchecked(confirmed(), 40)),

@@ -2,6 +2,8 @@ package larkspur.intake;
 
 import com.google.protobuf.ByteString;
 import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.OrderRow;
+import larkspur.rules.Bytes;
 
 /**
  * Says where a page of orders ends: at its limit, or once its baskets are large. The nodes and the archive each supply orders up
@@ -26,7 +28,8 @@ public final class PageRoom {
 
     /** Whether the next order is on the page. */
     public boolean takes(Copy copy) {
-        return orders > 0 && takes(StoredOrder.view(copy).getBasket());
+        return orders > 0
+                && takes(Bytes.decode(OrderRow.parser(), copy.getRow()).getBasket());
     }
 
     boolean takes(ByteString basket) {
