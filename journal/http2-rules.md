@@ -1,5 +1,7 @@
 # HTTP/2, where Netty leaves it to us
 
+Streams and windows have since [become ours](http2-streams.md). The cases below still run.
+
 ## The problem
 
 The codec is put together by hand, and small bodies go past Netty's flow controller. A mistake there makes a call doubtful that need
