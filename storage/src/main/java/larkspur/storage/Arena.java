@@ -29,6 +29,11 @@ final class Arena {
     private static final int KEY = 8;
     private static final int KIND_BITS = 3;
 
+    // A row's number is its block's, and two flags. With those, a row under a short key is replaced without being read.
+    private static final int NEW = 1;
+    private static final int SHORT_KEY = 2;
+    private static final int FLAG_BITS = 2;
+
     private static final int STEP_BYTES = 32;
     private static final int LARGEST_STEPPED_BYTES = 1024;
     private static final int STEPPED_CLASSES = LARGEST_STEPPED_BYTES / STEP_BYTES;
@@ -69,15 +74,15 @@ final class Arena {
         INT.set(slab, at + VALUE_LENGTH, valueLength);
         System.arraycopy(effect.bytes, effect.keyAt, slab, at + KEY, keyLength);
         System.arraycopy(effect.bytes, effect.valueAt, slab, at + KEY + keyLength, valueLength);
-        return row;
+        return row | (kind == Kind.INSERT ? NEW : 0) | (keyLength == Key.SHORT_BYTES ? SHORT_KEY : 0);
     }
 
     void free(int row) {
-        int sizeClass = classOfPage[row / STEPS_IN_PAGE];
+        int sizeClass = classOf(row);
         if (freeCount[sizeClass] == free[sizeClass].length) {
             free[sizeClass] = Arrays.copyOf(free[sizeClass], 2 * freeCount[sizeClass] + 1);
         }
-        free[sizeClass][freeCount[sizeClass]++] = row;
+        free[sizeClass][freeCount[sizeClass]++] = row & ~(NEW | SHORT_KEY);
     }
 
     /** Frees every row. The collector takes a full slab back at its next pause, but only if no array names it, even a dead one. */
@@ -95,7 +100,16 @@ final class Arena {
         return Kind.of(field(row, KEY_LENGTH) & ((1 << KIND_BITS) - 1));
     }
 
+    /** Whether its kind is {@link Kind#INSERT}. */
+    static boolean isNew(int row) {
+        return (row & NEW) != 0;
+    }
+
+    /** The key must have the table and the hash of the row's. */
     boolean hasKey(int row, KeyView key) {
+        if ((row & SHORT_KEY) != 0) {
+            return key.keyEnd - key.keyAt == Key.SHORT_BYTES;
+        }
         int at = offset(row) + KEY;
         return Arrays.equals(slab(row), at, at + keyLength(row), key.bytes, key.keyAt, key.keyEnd);
     }
@@ -144,7 +158,11 @@ final class Arena {
     }
 
     int blockBytes(int row) {
-        return bytesOf(classOfPage[row / STEPS_IN_PAGE]);
+        return bytesOf(classOf(row));
+    }
+
+    private int classOf(int row) {
+        return classOfPage[(row >>> FLAG_BITS) / STEPS_IN_PAGE];
     }
 
     private int field(int row, int field) {
@@ -152,11 +170,11 @@ final class Arena {
     }
 
     private byte[] slab(int row) {
-        return slabs[row / STEPS_IN_SLAB];
+        return slabs[(row >>> FLAG_BITS) / STEPS_IN_SLAB];
     }
 
     private static int offset(int row) {
-        return (row & (STEPS_IN_SLAB - 1)) * STEP_BYTES;
+        return ((row >>> FLAG_BITS) & (STEPS_IN_SLAB - 1)) * STEP_BYTES;
     }
 
     private int allocate(int size) {
@@ -171,9 +189,9 @@ final class Arena {
         int bytes = bytesOf(sizeClass);
         int page = bytes > PAGE_BYTES ? addSlab(bytes) : cutPage();
         classOfPage[page] = (byte) sizeClass;
-        int first = Math.multiplyExact(page, STEPS_IN_PAGE);
+        int first = Math.multiplyExact(page, STEPS_IN_PAGE << FLAG_BITS);
         for (int block = Math.max(1, PAGE_BYTES / bytes) - 1; block >= 0; block--) {
-            free(first + block * bytes / STEP_BYTES);
+            free(first + ((block * bytes / STEP_BYTES) << FLAG_BITS));
         }
     }
 

@@ -8,13 +8,16 @@ import larkspur.storage.Effect.Kind;
 final class EffectReader extends KeyView {
     private int end;
 
-    Kind kind = Kind.PUT;
+    private byte kindNumber;
     int effectAt;
     int valueAt;
     int valueEnd;
 
     EffectReader over(byte[] bytes, int from, int to) {
-        this.bytes = bytes;
+        // As in Undo, the collector's barrier is spared.
+        if (this.bytes != bytes) {
+            this.bytes = bytes;
+        }
         this.valueEnd = from;
         this.end = to;
         return this;
@@ -33,12 +36,16 @@ final class EffectReader extends KeyView {
             return false;
         }
         effectAt = valueEnd;
-        kind = Kind.of(bytes[valueEnd++]);
+        kindNumber = bytes[valueEnd++];
         readField();
         keyAt = valueAt;
         keyEnd = valueEnd;
         readField();
         return true;
+    }
+
+    Kind kind() {
+        return Kind.of(kindNumber);
     }
 
     private void readField() {
@@ -58,7 +65,7 @@ final class EffectReader extends KeyView {
 
     /** A copy, so that it does not keep its whole entry in the heap. */
     Effect effect() {
-        return new Effect(kind, toKey(), value());
+        return new Effect(kind(), toKey(), value());
     }
 
     ByteString value() {

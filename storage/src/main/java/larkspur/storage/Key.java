@@ -18,12 +18,17 @@ public final class Key implements Comparable<Key> {
     /** A scan whose bounds share this many bytes, as a customer's orders do, looks only where there are such keys. */
     static final int PREFIX_BYTES = 5;
 
+    /** A table's byte and an int. Two keys of this length in one table are equal if their hashes are. */
+    static final int SHORT_BYTES = 1 + Integer.BYTES;
+
     /** Secret, so that nobody can choose keys that collide. No result depends on it, so simulations still repeat. */
     private static final long SEED = new SecureRandom().nextLong();
 
     private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
     private final byte[] bytes;
     /** Zero until it is first needed. */
@@ -47,7 +52,16 @@ public final class Key implements Comparable<Key> {
     }
 
     static int hash(byte[] bytes, int from, int to) {
-        return Long.hashCode(hash(SEED, bytes, from, to));
+        return to - from == SHORT_BYTES
+                ? permute((int) INT.get(bytes, from + 1))
+                : Long.hashCode(hash(SEED, bytes, from, to));
+    }
+
+    /** Each step can be undone, so no two numbers have the same result. */
+    private static int permute(int number) {
+        int mixed = (number ^ (int) SEED) * (int) GOLDEN_RATIO;
+        mixed = (mixed ^ mixed >>> Short.SIZE ^ (int) (SEED >>> Integer.SIZE)) * (int) GOLDEN_RATIO;
+        return mixed ^ mixed >>> Short.SIZE;
     }
 
     /** Sorted files' filters use it too, so it is part of the stored format. */

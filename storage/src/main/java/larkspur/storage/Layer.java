@@ -48,7 +48,7 @@ final class Layer {
     @Nullable
     ByteString get(KeyView key, Function<KeyView, @Nullable ByteString> below) {
         RowMap table = tables[key.table()];
-        int row = table == null ? NONE : table.rowAt(table.slotOf(key));
+        int row = table == null || table.isEmpty() ? NONE : table.rowAt(table.slotOf(key));
         if (row != NONE) {
             return arena.kind(row) == Kind.DELETE ? null : arena.value(row);
         }
@@ -60,9 +60,9 @@ final class Layer {
         RowMap table = table(effect.table());
         int slot = table.slotOf(effect);
         int old = table.rowAt(slot);
-        Kind kind = effect.kind;
+        Kind kind = effect.kind();
         if (old != NONE && kind != Kind.DELETE) {
-            kind = arena.kind(old) == Kind.INSERT ? Kind.INSERT : Kind.PUT;
+            kind = Arena.isNew(old) ? Kind.INSERT : Kind.PUT;
         }
         change(table, slot, effect.hash, arena.store(kind, effect), undo);
     }
@@ -72,7 +72,7 @@ final class Layer {
         RowMap table = table(effect.table());
         int slot = table.slotOf(effect);
         int row = table.rowAt(slot);
-        if (row == NONE || arena.kind(row) != Kind.INSERT) {
+        if (!Arena.isNew(row)) {
             return false;
         }
         change(table, slot, effect.hash, NONE, undo);

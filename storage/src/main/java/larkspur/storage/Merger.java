@@ -96,7 +96,7 @@ final class Merger {
                 if (stopped) {
                     throw new CancellationException();
                 }
-                if (!oldest || rows.row().kind != Effect.Kind.DELETE) {
+                if (!oldest || rows.row().kind() != Effect.Kind.DELETE) {
                     writer.add(rows.row());
                 }
                 pace.step();

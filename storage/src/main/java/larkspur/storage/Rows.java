@@ -149,7 +149,7 @@ public final class Rows {
 
     void store(EffectReader effects, @Nullable Undo undo) {
         while (effects.next()) {
-            switch (effects.kind) {
+            switch (effects.kind()) {
                 case INSERT, PUT -> recent.put(effects, undo);
                 case DELETE -> delete(effects, undo);
                 case DELETE_RANGE -> recent.deleteRange(effects.effect(), undo);

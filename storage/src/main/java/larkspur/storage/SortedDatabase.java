@@ -38,7 +38,7 @@ final class SortedDatabase implements Database {
             prefetch.run(newestFirst, key, hash);
             for (SortedFile file : newestFirst) {
                 if (file.find(key, head, hash, block)) {
-                    return block.row.kind == Effect.Kind.DELETE ? null : block.row.value();
+                    return block.row.kind() == Effect.Kind.DELETE ? null : block.row.value();
                 }
                 if (file.ranges.endOf(key) != null) {
                     return null;
@@ -130,7 +130,7 @@ final class SortedDatabase implements Database {
         private @Nullable Key move(@Nullable Key from) {
             try {
                 boolean more = from == null ? rows.next() : rows.seek(from);
-                while (more && rows.row().kind == Effect.Kind.DELETE) {
+                while (more && rows.row().kind() == Effect.Kind.DELETE) {
                     more = rows.next();
                 }
                 return more ? rows.row().toKey() : null;

@@ -55,7 +55,7 @@ final class SortedFileWriter implements AutoCloseable {
         }
         System.arraycopy(row.bytes, row.effectAt, block, blockBytes, length);
         blockBytes += length;
-        rowsOverOlder += row.kind == Effect.Kind.INSERT ? 0 : 1;
+        rowsOverOlder += row.kind() == Effect.Kind.INSERT ? 0 : 1;
         if (blockBytes >= Block.USUAL_BYTES) {
             endBlock();
         }

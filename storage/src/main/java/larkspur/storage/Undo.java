@@ -20,7 +20,11 @@ final class Undo {
             layers = Arrays.copyOf(layers, 4 * count);
             rows = Arrays.copyOf(rows, 2 * layers.length);
         }
-        layers[count] = layer;
+        // Storing a reference makes the collector's barrier wait for all earlier stores, and it is nearly always the
+        // same one.
+        if (!layer.equals(layers[count])) {
+            layers[count] = layer;
+        }
         rows[2 * count] = before;
         rows[2 * count + 1] = after;
         count++;
@@ -38,7 +42,6 @@ final class Undo {
         for (int change = count - 1; change >= 0; change--) {
             layers[change].release(rows[2 * change]);
         }
-        Arrays.fill(layers, 0, count, null);
         count = 0;
     }
 }

@@ -140,9 +140,9 @@ final class GrowthBench {
     }
 
     private static Key slot(int table, int order) {
-        return new Key(ByteBuffer.allocate(3)
+        return new Key(ByteBuffer.allocate(5)
                 .put((byte) table)
-                .putShort((short) (order % (OPEN_ORDERS + 1)))
+                .putInt(order % (OPEN_ORDERS + 1))
                 .array());
     }
 
