@@ -1,5 +1,7 @@
 # Checkpoints and compaction on one core
 
+This entry is about RocksDB, which [sorted files have since replaced](finished-orders.md).
+
 A sale leaves 7.5 million orders on a node, under random keys, and the node has one core for its loop and for RocksDB. Clients saw
 spikes of latency about every 30 s, which was the age at which all of a node's checkpoints fell due.
 
