@@ -13,6 +13,7 @@ final class EffectReader extends KeyView {
     int valueAt;
     int valueEnd;
 
+    @SuppressWarnings("ReferenceEquality")
     EffectReader over(byte[] bytes, int from, int to) {
         // As in Undo, the collector's barrier is spared.
         if (this.bytes != bytes) {
