@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -50,16 +51,32 @@ final class LoneNode {
     private static final HexFormat HEX = HexFormat.of();
 
     private final Simulation simulation = new Simulation(1);
+    private final Map<String, Duration> latencies = new HashMap<>();
     private Store led;
     private Cluster cluster;
 
     /** @param providers answers a call, or returns null to let it hang */
     LoneNode(List<String> rows, Optional<String> poisonCustomer, Function<HttpRequest, HttpClient.Result> providers) {
+        this(rows, poisonCustomer, BACKLOG_LIMIT, providers);
+    }
+
+    LoneNode(
+            List<String> rows,
+            Optional<String> poisonCustomer,
+            int backlogLimit,
+            Function<HttpRequest, HttpClient.Result> providers) {
         new SimulatedCluster(simulation, (process, stores) -> {
                     HttpClient client = (request, _, callback) -> Optional.ofNullable(providers.apply(request))
-                            .ifPresent(result -> process.loop().execute(() -> callback.accept(result)));
+                            .ifPresent(result -> {
+                                Duration latency = latencies.get(request.path());
+                                if (latency == null) {
+                                    process.loop().execute(() -> callback.accept(result));
+                                } else {
+                                    process.loop().schedule(latency, () -> callback.accept(result));
+                                }
+                            });
                     cluster = Node.start(
-                                    settings(poisonCustomer),
+                                    settings(poisonCustomer, backlogLimit),
                                     surroundings(process),
                                     holding(rows, stores),
                                     new SimulatedDisk(simulation.newRandom()),
@@ -72,6 +89,18 @@ final class LoneNode {
                 })
                 .start(0);
         simulation.runUntil(() -> led != null, Duration.ofMinutes(1));
+    }
+
+    /** The providers take this long to answer at one path. */
+    void slowDown(String path, Duration latency) {
+        latencies.put(path, latency);
+    }
+
+    long bytesOfSlotBodies() {
+        long[] bytes = {0};
+        ByteString table = Bytes.ofByte(Slots.BODIES);
+        led.scan(table, table.concat(Bytes.of(-1)), (_, body) -> (bytes[0] += body.size()) > 0);
+        return bytes[0];
     }
 
     void run(Duration time) {
@@ -137,7 +166,7 @@ final class LoneNode {
     }
 
     /** The addresses and the folder are only labels: nothing opens them. */
-    private static NodeSettings settings(Optional<String> poisonCustomer) {
+    private static NodeSettings settings(Optional<String> poisonCustomer, int backlogLimit) {
         URI nowhere = URI.create("http://node.invalid:8080");
         ClusterSettings cluster = new ClusterSettings(
                 List.of(nowhere),
@@ -147,7 +176,7 @@ final class LoneNode {
                 List.of(nowhere),
                 List.of(nowhere),
                 Keys.of("storefront", "operator"),
-                BACKLOG_LIMIT,
+                backlogLimit,
                 RETRY_BUDGET,
                 KEY_WINDOW,
                 Duration.ofSeconds(10),

@@ -367,7 +367,7 @@ public final class Dispatcher {
     }
 
     private @Nullable Permits tryAcquire(Lanes lanes, TaskQueue queue, Call call) {
-        if (isForward(call) && !store.share().hasRoomForForwardCall()) {
+        if (!store.share().hasRoomForCall(isForward(call))) {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.

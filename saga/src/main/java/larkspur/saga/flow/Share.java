@@ -20,9 +20,9 @@ public final class Share {
         stores += count;
     }
 
-    /** Follow-ups go all the same: they name no basket, and so are small. */
-    public boolean hasRoomForForwardCall() {
-        return bytesInFlight < MOST_BYTES_IN_FLIGHT;
+    /** A follow-up sends no basket, but keeps it in its slot. It has twice the room, so that forward calls can't crowd it out. */
+    public boolean hasRoomForCall(boolean forward) {
+        return bytesInFlight < (forward ? 1 : 2) * MOST_BYTES_IN_FLIGHT;
     }
 
     public void addBytesInFlight(int bytes) {
