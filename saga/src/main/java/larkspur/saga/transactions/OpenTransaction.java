@@ -143,7 +143,7 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     public Subject subject(ByteString key) {
-        return store.slots().of(key);
+        return store.slots().toRead(key, store.number());
     }
 
     @Override

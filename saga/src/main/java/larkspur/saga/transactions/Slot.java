@@ -41,7 +41,8 @@ public final class Slot extends Subject {
     /** Whether it is the one that {@link Slots} has for its key. */
     boolean listed;
 
-    boolean changed;
+    /** What the open entry is expected to gain by it, or 0 if it has not changed since the last seal. */
+    long unsealedBytes;
 
     /** Names its two rows. */
     int number = UNLOGGED;

@@ -75,6 +75,15 @@ public final class Slots {
         return listed != null ? listed : new Slot(key);
     }
 
+    /**
+     * The slot from which a service reads its state. A read of its row gets one of its own, since a listed slot would keep the body
+     * for as long as its calls take, and they were let through without it.
+     */
+    Slot toRead(ByteString key, int service) {
+        Slot slot = of(key);
+        return slot.listed && !slot.holds(service) ? new Slot(key) : slot;
+    }
+
     /** The slot to use now for one that may have been spilled, or never listed, since it was obtained. */
     public Slot current(Slot slot) {
         Slot listed = slot.listed ? slot : byKey.getOrDefault(slot.key(), slot);
@@ -89,12 +98,15 @@ public final class Slots {
             slot.listed = true;
             byKey.put(slot.key(), slot);
         }
-        if (!slot.changed) {
-            slot.changed = true;
+        if (slot.unsealedBytes == 0) {
             changed.add(slot);
-            unsealedBytes += RECORD_BYTES + (long) MOST_COPIES * slot.body().size();
             requestSeal.run();
         }
+        // The body may have been learnt since the entry's first change, as when intake hears of a capture that had
+        // waited.
+        long bytes = RECORD_BYTES + (long) MOST_COPIES * slot.body().size();
+        unsealedBytes += bytes - slot.unsealedBytes;
+        slot.unsealedBytes = bytes;
         return slot;
     }
 
@@ -139,7 +151,7 @@ public final class Slots {
 
     void seal() {
         for (Slot slot : changed) {
-            slot.changed = false;
+            slot.unsealedBytes = 0;
             if (slot.pins == null) {
                 spill(slot);
             } else {
