@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderRef;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
 import larkspur.intake.v1.Chore;
 import larkspur.intake.v1.ChoreResult;
 import larkspur.intake.v1.Copies;
@@ -22,6 +25,7 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shelve;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
+import larkspur.rules.Message;
 import larkspur.rules.Table;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +106,44 @@ class ClientKeysTest {
         archive(orders.getLast());
         passWindows(2);
         assertThat(rowsOf('k') + rowsOf('f')).isEqualTo(orders.size() - 2);
+    }
+
+    @Test
+    void suchAKeyAlsoLeavesWithAnOrderThatWasInASlotDuringTheCheck() {
+        passWindows(1);
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("out_of_stock");
+        fileKeysAsTheEarlierRelease(List.of(order));
+
+        bench.intake.holdInSlots();
+        bench.payment.answer("voided");
+        passWindows(2);
+        bench.intake.spill();
+
+        assertThat(rowsOf('k')).isOne();
+        archive(order);
+        passWindows(2);
+        assertThat(rowsOf('k') + rowsOf('f')).isZero();
+    }
+
+    @Test
+    void anOrderInASlotIsNotReleasedOnTheStrengthOfItsOldRow() {
+        Order order = finish("key");
+        Gathered gathered = chore(
+                        Chore.newBuilder().setGather(Gather.newBuilder().setFrom(keyOf(order))))
+                .getGathered();
+        bench.intake.holdInSlots();
+        bench.stock.publish(new Message(
+                bench.stock.subject(keyOf(order)),
+                0,
+                false,
+                new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
+        bench.deliverAll();
+        chore(Chore.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
+
+        assertThat(ORDERS.get(bench.intake, keyOf(order))).isNotNull();
+        assertThat(rowsOf('k')).isOne();
     }
 
     /** Release 0.1.0 moved a final order's key to the current epoch, and left no digest in the order. */

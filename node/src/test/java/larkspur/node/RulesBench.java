@@ -151,6 +151,16 @@ final class RulesBench {
         }
     }
 
+    private record Held<S>(Layout<S> layout, Subject subject, S state) {
+        void store(Place place) {
+            layout.store(
+                    place,
+                    subject,
+                    state,
+                    place.rows.containsKey(Bytes.ofByte('s').concat(subject.key())));
+        }
+    }
+
     /** One service's store, and the transaction on it. Each state and call passes through both of its stored forms. */
     final class Place implements Transaction {
         final Service service;
@@ -159,6 +169,10 @@ final class RulesBench {
         final List<Subject> lookUps = new ArrayList<>();
         final Map<ByteString, List<Envelope>> parked = new HashMap<>();
         private final Map<String, Deque<Envelope>> inbox = new LinkedHashMap<>();
+        /** The states that are held as in a slot, and so are newer than their rows. */
+        private final Map<ByteString, Held<?>> slots = new HashMap<>();
+
+        private boolean holding;
 
         Place(Service service) {
             this.service = service;
@@ -179,6 +193,17 @@ final class RulesBench {
 
         void hear(Envelope event) {
             service.onEvent(this, new Message(subject(event.getSubject()), event));
+        }
+
+        /** From now until {@link #spill}, a state that changes stays out of its row, as while a call is in flight. */
+        void holdInSlots() {
+            holding = true;
+        }
+
+        void spill() {
+            slots.values().forEach(held -> held.store(this));
+            slots.clear();
+            holding = false;
         }
 
         /** The provider finds the oldest call invalid. */
@@ -269,19 +294,27 @@ final class RulesBench {
 
         @Override
         public <S> S get(Layout<S> layout, Subject subject) {
-            return layout.load(this, subject);
+            return slots.containsKey(subject.key()) ? getIfInSlot(layout, subject) : layout.load(this, subject);
         }
 
         @Override
+        @SuppressWarnings("unchecked") // A service has one layout.
         public <S> S getIfInSlot(Layout<S> layout, Subject subject) {
-            return null;
+            Held<S> held = (Held<S>) slots.get(subject.key());
+            if (held == null || held.state() == null) {
+                return null;
+            }
+            subject.learn(held.subject().body(), held.subject().traceparent());
+            return layout.copy(held.state());
         }
 
         @Override
         public <S> void set(Layout<S> layout, Subject subject, S state) {
             S reread = state == null ? null : layout.read(recordOf(record -> layout.write(state, record)));
-            layout.store(
-                    this, subject, reread, rows.containsKey(Bytes.ofByte('s').concat(subject.key())));
+            slots.put(subject.key(), new Held<>(layout, subject, reread));
+            if (!holding) {
+                spill();
+            }
         }
 
         private static RecordReader recordOf(Consumer<RecordWriter> writer) {

@@ -12,6 +12,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
+import larkspur.rules.Subject;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import org.jspecify.annotations.Nullable;
@@ -88,10 +89,10 @@ final class ClientKeys {
         if (row != null) {
             KEYS.put(tx, name, row.toBuilder().clearMayExpire().build());
             // The version stays, since neither a reader nor the archive sees the digest.
-            OrderLayout.ROWS.put(
-                    tx,
-                    order.key(),
-                    stored.toBuilder().setKeyDigest(digestOf(name)).build());
+            Subject subject = tx.subject(order.key());
+            OrderState state = OrderLayout.latest(tx, subject, stored);
+            state.keyDigest = digestOf(name);
+            tx.set(OrderLayout.ORDERS, subject, state);
         }
     }
 

@@ -22,6 +22,7 @@ import larkspur.rules.RecordWriter;
 import larkspur.rules.Rows;
 import larkspur.rules.Subject;
 import larkspur.rules.Table;
+import larkspur.rules.Transaction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,12 @@ enum OrderLayout implements Layout<OrderState> {
     public @Nullable OrderState load(Rows rows, Subject subject) {
         OrderRow row = ROWS.get(rows, subject.key());
         return row == null ? null : stateIn(row, subject);
+    }
+
+    /** The state of an order whose row a scan has met. That row is empty or out of date while the order is in a slot. */
+    static OrderState latest(Transaction tx, Subject subject, OrderRow row) {
+        OrderState inSlot = tx.getIfInSlot(ORDERS, subject);
+        return inSlot != null ? inSlot : stateIn(row, subject);
     }
 
     static OrderState stateIn(OrderRow row, Subject subject) {

@@ -80,8 +80,7 @@ final class StoredOrder {
         List<StoredOrder> orders = new ArrayList<>();
         OrderLayout.ROWS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
             Subject subject = tx.subject(key);
-            OrderState inSlot = tx.getIfInSlot(OrderLayout.ORDERS, subject);
-            orders.add(new StoredOrder(tx, subject, inSlot != null ? inSlot : OrderLayout.stateIn(row, subject)));
+            orders.add(new StoredOrder(tx, subject, OrderLayout.latest(tx, subject, row)));
             return room.takes(subject.body());
         });
         return orders;
