@@ -55,3 +55,14 @@ and not charged if payment is down from its booking until its hold expires.
 
 Two tests had not been run after the changes that outdated them. `UncertainPaymentTest` now expects the contract's finding too for a rejected order whose charge is
 unknown. `PackerTest` now wraps its random bytes in a row, since the archive reads a basket's size to end a page. Its draws and assertions are the same.
+
+The tests that were ported when open orders moved into slots (ac1c5c6) were read by a model that did not port them.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `ChoreographyTest`, `IntakeTest` | Accepted | They follow new signatures, with the same chances and assertions |
+| `RulesBench` | **Tightened** | It uses real keys, and passes each state and call through both stored forms. But it wrote every state straight to its row, so no rule ever met a stale one. A test can now hold states in slots, which showed a key's digest being lost |
+| `StoredFormatsTest` | Accepted | The earlier release's rows and every ending are unchanged. For this release's rows the providers keep their real ledger, where it used to be inferred from the rows |
+| Simulation's `Poison` | Accepted | It throws on a state in a slot as well as on a row, and so reaches lists too |
+| The drill of `--drill-poison-customer` | **Restored** | It had come to throw before the rule ran, so the tests that use it no longer showed that a rule's states, calls and events are dropped. It throws after the rule again |
+| Simulation's `Leaders`: nothing is left at the end | **Tightened** | It looked for a slot's record but not for its body, which holds the address. It now looks for both |

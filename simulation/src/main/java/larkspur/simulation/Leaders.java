@@ -204,10 +204,10 @@ final class Leaders {
                     left.add(id + " still finds its provider down");
                 }
                 if (tables.containsKey('T')) {
-                    term.store.scan(
-                            Bytes.ofByte(Slots.RECORDS),
-                            Bytes.ofByte(Slots.BODIES),
-                            (_, _) -> !left.add(id + " still has slots"));
+                    for (ByteString table : List.of(Bytes.ofByte(Slots.RECORDS), Bytes.ofByte(Slots.BODIES))) {
+                        term.store.scan(
+                                table, table.concat(Bytes.of(-1)), (_, _) -> !left.add(id + " still has slots"));
+                    }
                 }
                 tables.forEach((table, contents) -> scan(term, service, table, (_, _) -> {
                     left.add(id + " still has " + contents);

@@ -120,8 +120,8 @@ public final class Inbox {
     private void handle(Message given, int earlierFailures) {
         Message event = given.about(store.slots().current((Slot) given.subject()));
         RuntimeException failure = store.attempt(tx -> {
-            store.world().drill().onEvent(store.id().service(), event.subject().key());
             service.onEvent(tx, event);
+            store.world().drill().onEvent(store.id().service(), event.subject().key());
         });
         if (failure != null) {
             Envelope dated = event.envelope().toBuilder()

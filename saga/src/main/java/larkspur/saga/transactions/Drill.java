@@ -7,7 +7,7 @@ import java.util.function.BiConsumer;
 public interface Drill {
     Drill NONE = new Drill() {};
 
-    /** A service is about to handle an event. */
+    /** A service has handled an event, and all that it decided must be dropped if this throws. */
     default void onEvent(String service, ByteString subject) {}
 
     /** Any rule of a service reads its state of a subject. */
