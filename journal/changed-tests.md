@@ -66,3 +66,7 @@ The tests that were ported when open orders moved into slots (ac1c5c6) were read
 | Simulation's `Poison` | Accepted | It throws on a state in a slot as well as on a row, and so reaches lists too |
 | The drill of `--drill-poison-customer` | **Restored** | It had come to throw before the rule ran, so the tests that use it no longer showed that a rule's states, calls and events are dropped. It throws after the rule again |
 | Simulation's `Leaders`: nothing is left at the end | **Tightened** | It looked for a slot's record but not for its body, which holds the address. It now looks for both |
+
+So had two tests of whole clusters. `DeadLettersIT` made a capture fail by shipping on an expired hold, which can no longer happen. It now has captures refused until
+the hold has expired, and asserts what it did before. `EarlierReleasesIT` required a stuck order's version to survive a start of all nodes, which now checks that order
+with the providers. It waits for the check, and requires a version exactly two higher and every other field unchanged.

@@ -85,10 +85,14 @@ class DeadLettersIT {
     @Test
     void capturesOfExpiredHoldsAreDismissed(@TempDir Path dir) throws Exception {
         try (var cluster = TestCluster.up(dir)) {
-            cluster.payment().setSettings("{\"hold_lifetime_s\": 1}");
-            cluster.warehouse().setFaults("[{\"fault\": \"slow\", \"delay_ms\": 1000}]");
+            cluster.payment().setSettings("{\"hold_lifetime_s\": 20}");
+            cluster.payment().setFaults("[{\"fault\": \"refuse\", \"operation\": \"capture\"}]");
             Storefront shop = cluster.storefront(0);
             List<JsonNode> orders = List.of(shop.place("alice", Basket.PLAIN), shop.place("bob", Basket.PLAIN));
+            orders.forEach(order -> shop.awaitField(order, "status", "confirmed"));
+            // A hold that is past its expiry reads unknown.
+            orders.forEach(order -> shop.awaitField(order, "hold", "unknown"));
+            cluster.payment().setFaults("[]");
             orders.forEach(order -> shop.awaitField(order, "charge", "failed"));
 
             String id = orders.getFirst().path("id").asString();

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Every release must take over the data folders and the archive of every earlier one. {@code src/test/releases/keep} writes
@@ -46,6 +47,9 @@ class EarlierReleasesIT {
             for (JsonNode kept : orders) {
                 String customer = kept.path("customer").asString();
                 Basket basket = isDeclined(kept) ? new Basket("TEAPOT-1", "tok_decline", "12345") : Basket.PLAIN;
+                if (isStuck(kept)) {
+                    shop.awaitField(kept, "charge", "uncharged");
+                }
                 requireSame(kept, shop.read(kept));
                 requireSame(kept, Storefront.body(shop.place(customer, "basket-1", basket), 202));
                 assertThat(shop.list(customer)).singleElement().satisfies(listed -> requireSame(kept, listed));
@@ -65,9 +69,8 @@ class EarlierReleasesIT {
                             .json()
                             .path("done")
                             .asLong())
-                    .isEqualTo(orders.stream()
-                            .filter(order -> order.path("status").asString().equals("stuck"))
-                            .count());
+                    .isEqualTo(
+                            orders.stream().filter(EarlierReleasesIT::isStuck).count());
             for (JsonNode kept : orders) {
                 if (isDeclined(kept) || kept.path("status").asString().equals("cancelled")) {
                     assertThat(cluster.payment().executed(kept)).isEmpty();
@@ -80,6 +83,10 @@ class EarlierReleasesIT {
         }
     }
 
+    private static boolean isStuck(JsonNode order) {
+        return order.path("status").asString().equals("stuck");
+    }
+
     private static boolean isDeclined(JsonNode order) {
         return order.path("reason").asString("").equals("payment_declined");
     }
@@ -87,8 +94,13 @@ class EarlierReleasesIT {
     /** An open order moves on as soon as the nodes start. Any order may have gained fields. */
     private static void requireSame(JsonNode kept, JsonNode seen) {
         boolean open = kept.path("customer").asString().startsWith("open");
+        ObjectNode expected = (ObjectNode) kept.deepCopy();
+        if (isStuck(kept)) {
+            // The start marks it as unchecked, and the providers' answer clears the mark.
+            expected.put("version", kept.path("version").asInt() + 2);
+        }
         for (String field : open ? FIXED : kept.propertyNames()) {
-            assertThat(seen.path(field)).as("%s of %s", field, kept).isEqualTo(kept.path(field));
+            assertThat(seen.path(field)).as("%s of %s", field, kept).isEqualTo(expected.path(field));
         }
         assertThat(seen.path("version").asLong())
                 .isGreaterThanOrEqualTo(kept.path("version").asLong());
