@@ -1,5 +1,7 @@
 # When to tick
 
+This is the rule of release 0.1.0. [fewer-packets.md](fewer-packets.md) says how it changed once the loop was cheaper.
+
 ## The problem
 
 Three one-core machines carried 3,000 orders/s with an accept p99 of 537 ms, and three local nodes had a median of 14 ms against
