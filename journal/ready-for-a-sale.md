@@ -50,3 +50,9 @@ Two runs. The pauses are the last 20 of each node, so for the larger sizes they 
 | 320 MiB | 0.3% to 0.4% | 11.8, 15.7 | 75, 110 |
 
 192 MiB saves about 2 µs an order, and halves the number of pauses while each is a fifth longer.
+
+## What remains
+
+One run with all of this on all three nodes stepped from 750 to 6,250 orders/s and settled every order. In the first 14 s a second's accept p99 reached 516 ms, while
+the compiler took 8% to 14% of each core. From 40 s on the compiler took 2%, and the p99 was 32 to 87 ms, typically 37. The load, which shared three cores with
+the simulators, was itself 127 ms late at its p99, so the run doesn't say how much of the first spell was the nodes'.
