@@ -56,3 +56,17 @@ Two runs. The pauses are the last 20 of each node, so for the larger sizes they 
 One run with all of this on all three nodes stepped from 750 to 6,250 orders/s and settled every order. In the first 14 s a second's accept p99 reached 516 ms, while
 the compiler took 8% to 14% of each core. From 40 s on the compiler took 2%, and the p99 was 32 to 87 ms, typically 37. The load, which shared three cores with
 the simulators, was itself 127 ms late at its p99, so the run doesn't say how much of the first spell was the nodes'.
+
+## Slower checkpoints don't shorten the tail
+
+On separate machines, busy nodes had a tenth to a fifth of a core idle, and a checkpoint takes a third while it runs. So we guessed that each one builds a queue, and
+tried a tenth of a core for stores whose checkpoints are over 30 s apart. Four clusters ran `flash` at 6,250 a second side by side, two with the change, and another
+process took about a third of each node's core.
+
+| A checkpoint's share | Seconds of 91 with an accept p99 over 50 ms | The median second's p99, ms | The worst, ms |
+|---|---|---|---|
+| **A third** | 24, 28 | 38, 38 | 146, 221 |
+| A tenth | 24, 22 | 39, 38 | 109, 148 |
+
+That is within the difference between runs, so it was not kept. CPU by thread and second, in one more run, showed two other causes. The first checkpoints after a start
+take paths that nothing has compiled, and the compiler then took up to a quarter of each core for 10 s. Most later spikes came in seconds with twice the usual wait for the disk.
