@@ -68,5 +68,5 @@ process took about a third of each node's core.
 | **A third** | 24, 28 | 38, 38 | 146, 221 |
 | A tenth | 24, 22 | 39, 38 | 109, 148 |
 
-That is within the difference between runs, so it was not kept. CPU by thread and second, in one more run, showed two other causes. The first checkpoints after a start
-take paths that nothing has compiled, and the compiler then took up to a quarter of each core for 10 s. Most later spikes came in seconds with twice the usual wait for the disk.
+That is within the difference between runs, so it was not kept. CPU by thread and second, in one more run, showed two other causes. These nodes had no rehearsal, so their first checkpoints
+took paths that nothing had compiled, and the compiler then took up to a quarter of each core for 10 s. Most later spikes came in seconds with twice the usual wait for the disk.
