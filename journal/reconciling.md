@@ -64,3 +64,10 @@ probed only every 2.8 s. It is now probed once a second while a spent task waits
 
 With the gate fixed, 14 reads on a real cluster still said `payment_unavailable` after two nodes thawed. Their calls had timed out during the freeze. A call that fails after its
 node has stood still for a second now goes back to its queue, and counts against nobody. The next run, with two freezes, had none.
+
+## Two more cases, from 4,000 seeds
+
+- **Seed 3747 restored one copy twice.** The order was cancelled before it had any effect, the first restore forgot that, and it was then shipped and charged. After the second
+  restore the old `unbook` in the ledger made it cancelled again, although its card had been charged. A capture now outweighs every undo.
+- **In seed 1203 a capture was refused after the copy**, because the hold had expired. The restored order was stuck, and an operator cancelled it, so it read `uncharged` although a
+  capture had been sent. Nobody was charged. Any verdict on a capture now shows that the order was confirmed, and only a replay can end it.

@@ -69,6 +69,11 @@ public record Ledger(List<Verdict> verdicts) {
         return latest(Result.CAPTURED::isIn);
     }
 
+    /** Only a confirmed order's hold is captured, so even a capture that was refused shows that it was confirmed. */
+    public boolean wasConfirmed() {
+        return latestOf(Operation.CAPTURE).isPresent();
+    }
+
     /** As {@link Holds} counts it. A hold that has been captured never expires. */
     public long holdExpiresAt() {
         if (capture().isPresent()) {
@@ -84,8 +89,14 @@ public record Ledger(List<Verdict> verdicts) {
         return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestOf(Effect.HOLD.operation));
     }
 
-    /** Only a cancellation unbooks, or releases the goods of an order that the warehouse has not turned down. */
+    /**
+     * Only a cancellation unbooks, or releases the goods of an order that the warehouse has not turned down. An order that has been
+     * charged stands whatever was undone before, since an earlier restore may have forgotten its cancellation.
+     */
     public boolean isCalledOff() {
+        if (capture().isPresent()) {
+            return false;
+        }
         return isRenewalDeclined()
                 || latestOf(Effect.BOOKING.undo).isPresent()
                 || (latestOf(Effect.RESERVATION.undo).isPresent() && !isRejected(Effect.BOOKING));

@@ -79,7 +79,7 @@ final class Interventions {
         if (order.state().status != Status.STUCK) {
             return Optional.of(Refusal.NOT_STUCK);
         }
-        // Its card has been charged, so only a replay can bring the order up to date.
+        // A capture has been sent for it, so only a replay can bring the order up to date.
         if (order.state().unverified) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }

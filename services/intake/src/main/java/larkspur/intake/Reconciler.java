@@ -98,8 +98,8 @@ final class Reconciler {
                 ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
                 : stuck && hasMovedOn(order, ledger);
         order.change(state -> {
-            // Only a confirmed order may say that it is charged, and this one is not confirmed here yet.
-            state.unverified = !state.isFinal() && ledger.capture().isPresent();
+            // Only a confirmed order may say what became of its capture, and this one is not confirmed here yet.
+            state.unverified = !state.isFinal() && ledger.wasConfirmed();
             state.incarnation = order.tx().incarnation();
             state.reconciled |= !ledger.verdicts().isEmpty();
             if (!state.isFinal() && state.step != Step.PAYMENT) {
