@@ -65,9 +65,15 @@ probed only every 2.8 s. It is now probed once a second while a spent task waits
 With the gate fixed, 14 reads on a real cluster still said `payment_unavailable` after two nodes thawed. Their calls had timed out during the freeze. A call that fails after its
 node has stood still for a second now goes back to its queue, and counts against nobody. The next run, with two freezes, had none.
 
-## Two more cases, from 4,000 seeds
+## More cases, from 10,000 seeds
 
 - **Seed 3747 restored one copy twice.** The order was cancelled before it had any effect, the first restore forgot that, and it was then shipped and charged. After the second
   restore the old `unbook` in the ledger made it cancelled again, although its card had been charged. A capture now outweighs every undo.
 - **In seed 1203 a capture was refused after the copy**, because the hold had expired. The restored order was stuck, and an operator cancelled it, so it read `uncharged` although a
   capture had been sent. Nobody was charged. Any verdict on a capture now shows that the order was confirmed, and only a replay can end it.
+- **In seed 8343 intake was failing on the news of a booking when the copy was made.** The order then got stuck, and was cancelled and unbooked. After the restore the news was tried
+  again, and confirmed it. Such news is now parked, so the order is looked up first. One form of this remains: with `--service-nodes` the news may still be in shipping's outbox in the
+  copy, and fail only afterwards. Intake can't tell that from fresh news. The order would read confirmed with a failed capture and a dead letter. No seed has shown it.
+- **Seed 7222 is not fixed.** After a restore, a replay adopted a hold that had expired meanwhile, and the order was stuck again with `hold_expired`. It needs a second replay.
+- Seeds 8679 and 8951 also fail, and both look like the simulation's own faults. The first starts a node that has been declared gone, which rightly refuses. In the second, two faults
+  overlap on one node and leave it down for good.

@@ -91,6 +91,32 @@ class IntakeTest {
     }
 
     @Test
+    void aBookingThatWasFailingBeforeAColdStartConfirmsNothingUntilTheOrderIsLookedUp() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        Sent book = bench.shipping.calls.removeFirst();
+        bench.shipping
+                .caller()
+                .onVerdict(
+                        bench.shipping,
+                        book.subject(),
+                        book.call(),
+                        Verdict.newBuilder().setResult("booked").build());
+        Envelope failing = bench.intake.waitingSenders().getFirst().remove().toBuilder()
+                .setIncarnation(bench.incarnation)
+                .build();
+        bench.incarnation++;
+
+        assertThatThrownBy(() -> bench.intake.hear(failing)).isInstanceOf(UnreadableException.class);
+        bench.intake.park(failing);
+        assertThat(bench.intake.lookUps).hasSize(1);
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getCharge)
+                .containsExactly(Status.STUCK, Charge.CHARGE_UNKNOWN);
+    }
+
+    @Test
     void anOrderIsChargedOnlyOnceItIsConfirmed() {
         Order order = bench.place("key");
         assertThat(order)

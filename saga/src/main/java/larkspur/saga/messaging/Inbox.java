@@ -126,6 +126,7 @@ public final class Inbox {
         if (failure != null) {
             Envelope dated = event.envelope().toBuilder()
                     .setIncarnation(store.header().incarnation())
+                    .setError(Failures.describe(failure))
                     .build();
             setAside(dated, earlierFailures, failure);
         }

@@ -94,6 +94,7 @@ final class Progress {
                 stick(order, state, Reason.PROCESSING_ERROR);
             }
         });
+        Reconciler.check(order);
     }
 
     /** The dead letter that an event would file, if it can be read. */

@@ -1,9 +1,13 @@
 package larkspur.intake;
 
 import java.util.List;
+import java.util.Set;
+import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
+import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
@@ -14,7 +18,9 @@ import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
+import larkspur.rules.Message;
 import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
 
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
@@ -28,6 +34,8 @@ final class Reconciler {
 
     /** With ten steps a second, a shard does about as many look-ups as it has calls in a sale. */
     private static final int LETTERS_AT_A_TIME = 128;
+
+    private static final Set<Integer> CONFIRMING = Events.typesOf(List.of(ShipmentBooked.class, HoldRenewed.class));
 
     private Reconciler() {}
 
@@ -44,6 +52,21 @@ final class Reconciler {
             order.tx().lookUp(order.subject(), order.state().version);
         }
         return true;
+    }
+
+    /**
+     * Has an event parked if it could confirm an order and was failing before a cold start. Since the copy it may have been parked,
+     * and its order cancelled. Parking makes the order stuck, so it is looked up before a replay hands the event back.
+     */
+    static void requireCurrent(Transaction tx, Message event) {
+        boolean setAside = event.payload() == null && event.envelope().getIncarnation() != 0;
+        if (setAside
+                && event.envelope().getIncarnation() != tx.incarnation()
+                && CONFIRMING.contains(event.type())
+                && isBehind(StoredOrder.get(tx, event.subject()))) {
+            throw new UnreadableException("before its shard restarted, it failed with "
+                    + event.envelope().getError());
+        }
     }
 
     static Hold shownHold(OrderState state) {
