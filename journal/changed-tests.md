@@ -70,3 +70,20 @@ The tests that were ported when open orders moved into slots (ac1c5c6) were read
 So had two tests of whole clusters. `DeadLettersIT` made a capture fail by shipping on an expired hold, which can no longer happen. It now has captures refused until
 the hold has expired, and asserts what it did before. `EarlierReleasesIT` required a stuck order's version to survive a start of all nodes, which now checks that order
 with the providers. It waits for the check, and requires a version exactly two higher and every other field unchanged.
+
+## The new row files, the handshake and the last repairs
+
+A model that wrote none of these changes read their diffs and the code around them, at e3887b7. It did not run the tests. None was found weaker in what it guards.
+
+| Change | Verdict | Why |
+|---|---|---|
+| `UncertainPaymentTest`: a rejected order with `charge: unknown` (97f033b) | Accepted | The set of findings must still match exactly and still holds P15. It asks for one more |
+| `PackerTest`: random bytes are wrapped in a row (97f033b) | Accepted | The draws, the model and the assertions are the same |
+| `DeadLettersIT`: captures are refused until the hold expires (980fdf6) | Accepted, with a caveat | It reaches the same `charge: failed` and asserts the same dismissals, and now also requires `confirmed`. But it waits out a real hold of 20 s, and a machine too slow to book within that time would fail it |
+| `EarlierReleasesIT`: a stuck order's version is two higher (980fdf6) | Accepted, with a caveat | The version is still exact, and every other field is compared in a read, a repeated key and a list. Nothing is asserted about the answers before the check with the providers ends |
+| The drill throws after its rule (2a80bab) | Accepted | That is the order in ec5ea85, and the throw is inside the same transaction |
+| Simulation's `Leaders` looks for bodies of slots too (2a80bab) | Accepted | It asks for more. The new upper bound, eight bytes of 0xFF, lies above every slot's four-byte number |
+| `RowsTest`: short-lived rows reach no file (01466ed) | Accepted | One row is the old three entries less two positions, which now live in the manifest. A checkpoint writes its deletes, and two tiny files cause no merge that could hide them. The position's bytes are no longer pinned here, but `SortedDatabaseTest` pins the manifest's |
+| `RowsTest`: a leftover link is not overwritten (01466ed) | Accepted, with a caveat | The added restart is the crash, and leftovers are now deleted at a start. The link has the number 3, which is the next file's. Nothing asserts that, so the test would pass emptily if the numbering changed |
+| `RowsTest`: an interrupted install (01466ed) | Accepted | It deletes a file of rows where it deleted RocksDB's `CURRENT`. The old rows are unusable either way, and the assertions are the same |
+| `PeerNetworkTest`: protocol version 2 (4bd4f5f) | Accepted | A later version is still refused by name with nothing delivered, and the pinned frame differs only in that byte. The test of an earlier version is new |
