@@ -254,3 +254,24 @@ The numbers below count comparisons. Clocks of separate machines are allowed to 
   5 s, as the joiner started on the same cores. The cause was not established.
 - **Two more answers count against D11**, one in each seed's `archive`. Each was a repeated key, sent in the last 10 ms of a node fault and answered `unavailable`
   just after the check had taken the archive away. That is [the documented answer](../docs/archive.md) without an archive, so the check seems to blame the wrong fault.
+
+## After the engine, storage, HTTP/2 and JSON were rewritten
+
+All 16 scenarios ran once with seed 1 at e3887b7, on one 32-core AMD EPYC guest, in three batches of five or six side by side. The machine's load was 16 to 19 as each ended.
+They made 455,641 orders from 1,915,454 requests, through 81 node faults and moves. **No P row broke, but the run did not pass**, since two rows on time did.
+Every row had evidence, and the client kept up in all 16 (C1). Later commits, among them c3bc766 and 10bef5e, which change reconciling, were not run.
+
+| Broken row | Cause |
+|---|---|
+| D11 in `feed`: 2 of the run's 84,117 accepts took 1.05 and 1.13 s | The check's list of spared shards was stale. Both orders were on shard 15, whose lead node 1 took in the millisecond in which it was frozen, after the check had read the topology. Both were accepted. They still count as broken |
+| D3 in `five-nodes`: 1 of the run's 100,073 comparisons, a wait that took 2.1 s although the order had changed | The pipeline. Node 1 met its flipped bits 5 s after the check had closed that fault, halted and was started again. As it began to rebuild 18 replicas, 285 other requests through it took 1 to 2.6 s, while those through other nodes took at most 0.27 s. Why it was so slow was not measured |
+
+A shard that kept its majority let orders wait for at most 1.4 s (D10). The accept p99 of ten moves was 0.08 to 0.19 s (D13), and D12 held in 48,787 comparisons.
+
+**An earlier run failed more widely.** At 7c4e55d, with seed 1, `crashes`, `outage`, `poison`, `holds` and `restore` ran side by side, confined to 8 cores, with the machine's load near 40.
+The check's own client ran late in all five (C1). D3 broke in all five, D11 in `crashes` (714), and P21 in `outage`, where the drain used 1,054 of 1,200 calls a second.
+Every other judged row held over 194,960 orders.
+
+**Promises that these runs don't judge.** No row covers the bounds on keys and inbox marks (P24), the sale (P25), scaling (P26) or the design (P27). One machine has no loss of power,
+and nothing shows that stuck orders alone keep no new order out (part of P8). The limit of 250 ms is judged in moves but not in a rolling restart, although the guarantees promise both.
+The run on [24 machines](#the-runs-of-release-010) has not been repeated since 0.1.0.
