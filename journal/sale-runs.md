@@ -159,7 +159,7 @@ otherwise. A *typical* p99 is the median of each second's p99.
 
 12 slow nodes at commit 7b3086d, restarted on disks that held an earlier sale of 11 million orders.
 
-![About 24,400 of the 25,000 orders offered a second are settled for 20 minutes. The p99 of accepts is several seconds for most of that time](../docs/sale.svg)
+![About 24,400 of the 25,000 orders offered a second are settled for 20 minutes. The p99 of accepts is several seconds for most of that time](sale-0.1.0.svg)
 
 | | Median | p99 | Worst minute's p99 | Limit | On 12 fast nodes, worst minute |
 |---|---|---|---|---|---|
