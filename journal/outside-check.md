@@ -275,3 +275,10 @@ Every other judged row held over 194,960 orders.
 **Promises that these runs don't judge.** No row covers the bounds on keys and inbox marks (P24), the sale (P25), scaling (P26) or the design (P27). One machine has no loss of power,
 and nothing shows that stuck orders alone keep no new order out (part of P8). The limit of 250 ms is judged in moves but not in a rolling restart, although the guarantees promise both.
 The run on [24 machines](#the-runs-of-release-010) has not been repeated since 0.1.0.
+
+## After the last changes to reconciling
+
+All 16 scenarios ran once more at c3bc766, with seed 1 and in the same three batches: 436,546 orders and 81 node faults and moves. The check's client kept up. Every row held
+but D11, which broke 23 times in `crashes`, out of 80,429 accepts in all scenarios. The ten that the check lists took 1.02 to 1.26 s, against a limit of 1 s. Five of them came
+as a node that had been emptied took five shards back within half a second, with no rehearsal behind it. The other five came after a SIGKILL, and were not traced. The longest
+wait on a shard with a majority was 1.4 s, and the accept p99 in moves was 30 to 80 ms.
