@@ -19,7 +19,7 @@ Its README has the method, the roofline and every run.
 With its switches back it costs nearly what the release does. So the choices make the difference, and not what the prototype leaves out.
 
 One more round was run before the results were relied on, again on a shared machine, with three cores for the load and the simulators
-([every figure](../experiments/floor/results/compare-repeated.jsonl)). The prototype passed `verify`, and the release was not verified.
+(every figure (`experiments/floor/results/compare-repeated.jsonl`)). The prototype passed `verify`, and the release was not verified.
 
 | | 0.1.0 | Prototype |
 |---|---|---|
