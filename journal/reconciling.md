@@ -72,8 +72,31 @@ node has stood still for a second now goes back to its queue, and counts against
 - **In seed 1203 a capture was refused after the copy**, because the hold had expired. The restored order was stuck, and an operator cancelled it, so it read `uncharged` although a
   capture had been sent. Nobody was charged. Any verdict on a capture now shows that the order was confirmed, and only a replay can end it.
 - **In seed 8343 intake was failing on the news of a booking when the copy was made.** The order then got stuck, and was cancelled and unbooked. After the restore the news was tried
-  again, and confirmed it. Such news is now parked, so the order is looked up first. One form of this remains: with `--service-nodes` the news may still be in shipping's outbox in the
-  copy, and fail only afterwards. Intake can't tell that from fresh news. The order would read confirmed with a failed capture and a dead letter. No seed has shown it.
-- **Seed 7222 is not fixed.** After a restore, a replay adopted a hold that had expired meanwhile, and the order was stuck again with `hold_expired`. It needs a second replay.
-- Seeds 8679 and 8951 also fail, and both look like the simulation's own faults. The first starts a node that has been declared gone, which rightly refuses. In the second, two faults
-  overlap on one node and leave it down for good.
+  again, and confirmed it. See the next section.
+- **Seed 7222 was stuck at payment in the copy**, and had been authorized since, on a hold that then expired. Only a live hold counted as proof of a forgotten replay, because a void
+  of an expired hold says `nothing` and so leaves it in the ledger. The operator's replay adopted the dead hold and was stuck again. A hold with no void after it now counts too.
+  If it was voided as well, intake can't tell it from one that the copy knew, and the order still needs a second replay. No seed has shown that.
+- Seeds 8679 and 8951 were [the simulation's own faults](changed-tests.md#two-faults-of-the-simulation).
+
+## News that is older than the restore
+
+A confirmation can't be taken back, and the news of a booking in a backup may have been overtaken by a cancellation.
+
+| Design | What became of it |
+|---|---|
+| Park such news if intake was already failing on it | Built first. It missed news that was still in shipping's outbox, and it can't be widened to that, since a plain power cut would then leave healthy orders stuck |
+| Look up every order that is behind before confirming it | Two more look-ups for each of two million orders, whose booking a step has just looked up itself |
+| Send the news back for shipping to look up again | A new event and phase, and it covers only bookings |
+| **Mark what was stored before a cold start, and let it put its order behind again** | Chosen. Old news of a booking is deferred until the look-up, and there is only as much of it as the outboxes held |
+
+A reader may have had the order looked up before the old news arrives, and an old `HoldRenewed` would then overwrite what the look-up found. That is why any old event puts
+the order behind again. The same check now parks a booking that intake hears of after the hold's end, which used to be confirmed with a capture that had to fail.
+
+## A look-up that never has a usable answer
+
+A capture has no budget, and nor has a call after a cold start, so a look-up that always got 400 was tried for ever with no dead letter. The first fix parked a call at
+any such answer once it had been failing for the retry budget. That failed 389 of 10,000 seeds: one garbled answer at the end of an outage was enough, and an
+operator would have had to replay captures that were about to succeed. Now the answers must still be unusable five minutes after the first.
+
+Its test found a second fault. The sweep of dead letters ran once after a cold start, so an order that was parked later, and whose look-up then failed, stayed
+unchecked until somebody read it. Such a letter now starts the sweep again.

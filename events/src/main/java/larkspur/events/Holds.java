@@ -3,6 +3,7 @@ package larkspur.events;
 import java.time.Duration;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.PaymentAuthorized;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.StockReserved;
 import larkspur.rules.v1.Envelope;
 
@@ -25,6 +26,18 @@ public final class Holds {
 
     public static boolean hasExpired(long expiresAt, long now) {
         return expiresAt != 0 && expiresAt <= now;
+    }
+
+    /** Why an order can't go on with a hold that has this expiry. */
+    public static Reason reasonToPark(long expiresAt) {
+        return expiresAt == GONE ? Reason.PROCESSING_ERROR : Reason.HOLD_EXPIRED;
+    }
+
+    /** The same for its dead letter. */
+    public static String errorToPark(long expiresAt) {
+        return expiresAt == GONE
+                ? FOUND_VOIDED
+                : "the hold on the card has expired or is about to; a replay authorizes again";
     }
 
     /** Whether a replay had better begin with a new hold. */

@@ -84,6 +84,14 @@ public record Ledger(List<Verdict> verdicts) {
                 : made(Effect.HOLD).map(Verdict::getExpiresAt).orElse(Holds.GONE);
     }
 
+    /** Whether no void has followed the latest hold, which may have expired. */
+    public boolean hasUnreversedHold() {
+        return latest(verdict ->
+                        Effect.HOLD.made.isIn(verdict) || verdict.getOperation().equals(Effect.HOLD.undo.word()))
+                .filter(Effect.HOLD.made::isIn)
+                .isPresent();
+    }
+
     /** Whether the order had a hold, and a later authorization was declined. */
     public boolean isRenewalDeclined() {
         return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestOf(Effect.HOLD.operation));

@@ -91,7 +91,7 @@ class IntakeTest {
     }
 
     @Test
-    void aBookingThatWasFailingBeforeAColdStartConfirmsNothingUntilTheOrderIsLookedUp() {
+    void aBookingFromBeforeAColdStartConfirmsNothingUntilTheOrderIsLookedUp() {
         Order order = bench.place("key");
         bench.payment.answer("authorized");
         bench.stock.answer("reserved");
@@ -103,17 +103,18 @@ class IntakeTest {
                         book.subject(),
                         book.call(),
                         Verdict.newBuilder().setResult("booked").build());
-        Envelope failing = bench.intake.waitingSenders().getFirst().remove().toBuilder()
-                .setIncarnation(bench.incarnation)
+        Envelope old = bench.intake.waitingSenders().getFirst().remove().toBuilder()
+                .setOld(true)
                 .build();
         bench.incarnation++;
 
-        assertThatThrownBy(() -> bench.intake.hear(failing)).isInstanceOf(UnreadableException.class);
-        bench.intake.park(failing);
+        bench.intake.hear(old);
         assertThat(bench.intake.lookUps).hasSize(1);
+        bench.intake.hear(bench.intake.deferred.remove());
+        assertThat(bench.intake.deferred).hasSize(1);
         assertThat(bench.read(order))
                 .extracting(Order::getStatus, Order::getCharge)
-                .containsExactly(Status.STUCK, Charge.CHARGE_UNKNOWN);
+                .containsExactly(Status.PENDING, Charge.CHARGE_UNKNOWN);
     }
 
     @Test

@@ -372,10 +372,22 @@ final class RulesBench {
         }
 
         final Deque<Envelope> redelivered = new ArrayDeque<>();
+        final Deque<Envelope> deferred = new ArrayDeque<>();
 
         @Override
         public void redeliver(Envelope event) {
             redelivered.add(event);
+        }
+
+        @Override
+        public void defer(Message event) {
+            deferred.add(event.setAsideIn(incarnation).toBuilder().clearOld().build());
+        }
+
+        @Override
+        public void park(Message event) {
+            parked.computeIfAbsent(event.subject().key(), _ -> new ArrayList<>())
+                    .add(event.envelope());
         }
 
         @Override

@@ -68,7 +68,7 @@ public final class HttpProvider implements Provider {
                 order,
                 lookup,
                 Verdicts::list,
-                answer -> callback.accept(answer instanceof Invalid(String error) ? new Refused(error) : answer));
+                answer -> callback.accept(answer instanceof Invalid(String error) ? new Unusable(error) : answer));
     }
 
     @Override
@@ -86,7 +86,7 @@ public final class HttpProvider implements Provider {
         String path = request.path();
         region.send(request, timeout, result -> {
             Answer answer = answer(path, result, reader);
-            if (answer instanceof Refused || answer instanceof InDoubt) {
+            if (answer instanceof Refused || answer instanceof InDoubt || answer instanceof Unusable) {
                 suspect = region;
             }
             callback.accept(answer);

@@ -55,7 +55,7 @@ final class Verdicts {
     }
 
     static Answer list(byte[] json) {
-        return whole(json, in -> {
+        Answer list = whole(json, in -> {
             in.expect('{');
             Answer answer = UNREADABLE;
             for (boolean first = true; in.hasEntry('}', first); first = false) {
@@ -67,6 +67,7 @@ final class Verdicts {
             }
             return answer;
         });
+        return list instanceof Provider.InDoubt(String error) ? new Provider.Unusable(error) : list;
     }
 
     /** The key has been closed, so if it has no verdict it never will. */

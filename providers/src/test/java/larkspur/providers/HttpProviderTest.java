@@ -114,7 +114,7 @@ class HttpProviderTest {
     void anUnreadableAnswerLeavesTheCallInDoubt(String body) {
         answering(response(200, body)).send(ORDER, AUTHORIZE, answers::add);
         answering(response(200, body)).close(ORDER, AUTHORIZE, answers::add);
-        assertThat(answers).hasSize(2).allMatch(Provider.InDoubt.class::isInstance);
+        assertThat(answers).hasExactlyElementsOfTypes(Provider.InDoubt.class, Provider.Unusable.class);
     }
 
     @ParameterizedTest
@@ -123,9 +123,8 @@ class HttpProviderTest {
         String verdict = "{'key':'k1','result':'booked','" + field + "':'" + "é".repeat(128) + "'}";
         answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
         answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, answers::add);
-        assertThat(answers)
-                .hasSize(2)
-                .containsOnly(new Provider.InDoubt("the answer's " + field + " is larger than 255 bytes"));
+        String error = "the answer's " + field + " is larger than 255 bytes";
+        assertThat(answers).containsExactly(new Provider.InDoubt(error), new Provider.Unusable(error));
     }
 
     @Test
@@ -134,7 +133,7 @@ class HttpProviderTest {
         answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))
                 .close(ORDER, AUTHORIZE, answers::add);
         assertThat(answers)
-                .containsExactly(new Provider.InDoubt("the answer's list of verdicts is larger than 65536 bytes"));
+                .containsExactly(new Provider.Unusable("the answer's list of verdicts is larger than 65536 bytes"));
     }
 
     @Test

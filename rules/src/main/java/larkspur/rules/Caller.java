@@ -29,7 +29,7 @@ public interface Caller extends Service {
     /** The provider will never take this request. It had no effect. */
     void onInvalid(Transaction tx, Subject subject, Call call, String error);
 
-    /** The provider's last word on the call's key is a verdict that the operation can't have. The call stays in doubt. */
+    /** The provider's last word on the call's key is a verdict that the operation can't have, or can't be had. The call stays in doubt. */
     void onUnusable(Transaction tx, Subject subject, Call call, String error);
 
     /** The call's deadline has passed. It may be in doubt. */

@@ -69,9 +69,24 @@ public final class Message {
         return reconcile;
     }
 
+    /** See {@link Envelope#getOld}. */
+    public boolean isOld() {
+        return envelope != null && envelope.getOld();
+    }
+
+    /** Whether its subscriber has set it aside before. */
+    public boolean isRepeated() {
+        return envelope != null && envelope.getIncarnation() != 0;
+    }
+
     /** Null if it came in an envelope. */
     public @Nullable Payload payload() {
         return payload;
+    }
+
+    /** As a subscriber keeps it. */
+    public Envelope setAsideIn(int incarnation) {
+        return envelope().toBuilder().setIncarnation(incarnation).build();
     }
 
     public Envelope envelope() {

@@ -57,6 +57,12 @@ public interface Transaction extends Rows {
     /** Hands an event to this service again, in a transaction of its own that commits with this one. */
     void redeliver(Envelope event);
 
+    /** Sets the event that is being handled aside, to be handled again within a second. That does not count as a failure. */
+    void defer(Message event);
+
+    /** Keeps the event that is being handled for an operator's replay. */
+    void park(Message event);
+
     /** Holds back the reply to a request that may wait, and asks again when this service's state of the subject is set. */
     void awaitChange(Subject subject);
 

@@ -103,6 +103,11 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     }
 
     @Override
+    public void defer(Message event) {
+        inbox.defer(event);
+    }
+
+    @Override
     public void check(Call call) {
         dispatcher().check(call);
     }

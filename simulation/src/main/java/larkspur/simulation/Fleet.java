@@ -264,7 +264,7 @@ final class Fleet {
 
     private Machine planted(Machine machine) {
         return machine.with(
-                plant.network(machine.node(), machine.network(), machine.loop()),
+                haltingIfGone(machine.node(), plant.network(machine.node(), machine.network(), machine.loop())),
                 plant.disk(machine.disk(), machine.loop()));
     }
 

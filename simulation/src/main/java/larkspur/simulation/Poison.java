@@ -2,7 +2,9 @@ package larkspur.simulation;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import larkspur.events.OrderRef;
 import larkspur.replication.Store;
 import larkspur.saga.transactions.Drill;
@@ -21,6 +23,7 @@ final class Poison implements Drill {
 
     private final Dice dice;
     private final Map<String, Double> shares = new HashMap<>();
+    private final Set<String> failingEvents = new HashSet<>();
 
     Poison(Dice dice) {
         this.dice = dice;
@@ -35,6 +38,22 @@ final class Poison implements Drill {
     public void onRead(String service, ByteString subject) {
         double share = shares.getOrDefault(service, 0.0);
         if (share > 0 && subject.startsWith(CUSTOMER) && dice.chance(share)) {
+            throw new IllegalStateException("a drill");
+        }
+    }
+
+    /** A bug in the handling of events alone, which leaves the service able to park them. */
+    void failEvents(String service, boolean failing) {
+        if (failing) {
+            failingEvents.add(service);
+        } else {
+            failingEvents.remove(service);
+        }
+    }
+
+    @Override
+    public void onEvent(String service, ByteString subject) {
+        if (failingEvents.contains(service) && subject.startsWith(CUSTOMER)) {
             throw new IllegalStateException("a drill");
         }
     }

@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,9 @@ final class Storm {
 
     /** A later setting of a provider's control replaces an earlier one, whose end then means nothing. */
     private final Map<String, Object> inForce = new HashMap<>();
+
+    /** Nodes whose disk will cut their power. A second process would keep the fault's end from reaching that disk. */
+    private final List<Integer> fused = new ArrayList<>();
 
     private boolean raging = true;
 
@@ -153,10 +157,18 @@ final class Storm {
                 });
             case POWER_LOSS -> told(fault, node, () -> cluster.losePower(node), restart);
             case POWER_LOSS_AT_A_WRITE ->
-                told(fault, node, () -> cluster.losePowerAtChange(node, dice.between(1, 60)), () -> {
-                    cluster.losePower(node);
-                    restart.run();
-                });
+                told(
+                        fault,
+                        node,
+                        () -> {
+                            fused.add(node);
+                            cluster.losePowerAtChange(node, dice.between(1, 60));
+                        },
+                        () -> {
+                            fused.remove(Integer.valueOf(node));
+                            cluster.losePower(node);
+                            restart.run();
+                        });
             case POWER_LOSS_EVERYWHERE -> outage(fault, fleet.inService(), cluster::losePower);
             case ZONE_OUTAGE -> zoneOutage(fleet.profile(node).getZone());
             case DIRECTORY_OUTAGE -> {
@@ -287,7 +299,7 @@ final class Storm {
 
     private @Nullable Runnable twoProcesses() {
         List<Integer> nodes = nodesOfAnyGroup();
-        if (nodes.isEmpty() || !lostDisks.displace(cluster.process(nodes.get(1)))) {
+        if (nodes.isEmpty() || fused.contains(nodes.get(1)) || !lostDisks.displace(cluster.process(nodes.get(1)))) {
             return null;
         }
         int away = nodes.get(0);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.v1.Call;
@@ -83,6 +84,60 @@ class UnusableLookUpTest {
                             .filteredOn(call -> !call.getClose().isEmpty())
                             .hasSizeGreaterThan(2)
                             .allMatch(lookUp -> lookUp.getClose().equals(sent.getKey())));
+        });
+    }
+
+    /** A capture has no budget, and nor has a call after a cold start, so nothing else would end their retries. */
+    @ParameterizedTest
+    @CsvSource({
+        "capture, 400, false, payment",
+        "capture, 200, false, payment",
+        "capture, 400, true, payment",
+        "authorize, 200, true, payment",
+        "book, 400, true, shipping"
+    })
+    void aLookUpThatIsNeverAnsweredUsablyEndsInADeadLetter(
+            String operation, int status, boolean coldStart, String service) {
+        AtomicBoolean broken = new AtomicBoolean(true);
+        Plant adapter = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, callback) -> client.send(
+                        request,
+                        timeout,
+                        answer -> callback.accept(
+                                broken.get()
+                                                && request.path().equals("/v1/lookup")
+                                                && answer instanceof HttpResponse response
+                                        ? new HttpResponse(
+                                                status, response.headers(), "<html>".getBytes(StandardCharsets.UTF_8))
+                                        : answer));
+            }
+        };
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
+            shop.fail("lose_reply " + operation);
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.heal();
+            if (coldStart) {
+                shop.world.fleet.restartAll();
+                shop.awaitNodes();
+            }
+            shop.idle(240);
+            assertThat(shop.get(Operators.DEAD_LETTERS).get("dead_letters"))
+                    .as("while it may still pass")
+                    .isEmpty();
+            shop.idle(240);
+            assertThat(shop.get(Operators.DEAD_LETTERS).get("dead_letters"))
+                    .extracting(
+                            letter -> letter.get("service").asString(),
+                            letter -> letter.get("reason").asString())
+                    .containsOnly(tuple(service, "processing_error"));
+            broken.set(false);
+            shop.idle(30);
+            assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
+            shop.awaitRest();
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
 }

@@ -72,7 +72,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Decided _, Provider.Listed _, Provider.Invalid _ -> Result.ANSWERED;
             case Provider.Blocked _ -> Result.UNUSED;
             case Provider.Throttled _ -> Result.THROTTLED;
-            case Provider.Refused _, Provider.InDoubt _ -> Result.FAILED;
+            case Provider.Refused _, Provider.InDoubt _, Provider.Unusable _ -> Result.FAILED;
         };
     }
 
@@ -130,7 +130,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         if (!(elsewhere instanceof Provider.Listed(List<Verdict> others)) || !store.isCurrent()) {
             leave(
                     Result.UNUSED,
-                    elsewhere instanceof Provider.Throttled ? () -> dispatcher.putBack(task) : this::postpone);
+                    switch (elsewhere) {
+                        case Provider.Throttled _ -> () -> dispatcher.putBack(task);
+                        case Provider.Unusable(String error) -> () -> lookUpFailed(error);
+                        default -> this::postpone;
+                    });
             return;
         }
         // The key is about to be closed, so it must not be sent whatever becomes of this look-up.
@@ -193,6 +197,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 task.call = task.call.withDoubt(true);
                 fail(error, ownFault);
             }
+            case Provider.Unusable(String error) -> lookUpFailed(error);
             case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");
         }
     }
@@ -209,11 +214,22 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** A look-up gives the provider's last word on a key. If the service can't use that, asking again would not help. */
     private void concludeLookUp(@Nullable RuntimeException failure) {
         if (failure instanceof UnreadableException) {
-            String error = String.valueOf(failure.getMessage());
-            conclude(store.attempt(tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error)));
+            park(String.valueOf(failure.getMessage()));
         } else {
             conclude(failure);
         }
+    }
+
+    private void lookUpFailed(String error) {
+        if (dispatcher.hasStayedUnusable(task)) {
+            park(error);
+        } else {
+            fail(error, false);
+        }
+    }
+
+    private void park(String error) {
+        conclude(store.attempt(tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error)));
     }
 
     /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */

@@ -30,6 +30,9 @@ public final class Dispatcher {
     /** As long as the first back-off. */
     private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
 
+    /** Long enough for a provider to roll a bad release back, which saves an operator from replaying every call in doubt. */
+    private static final Duration UNUSABLE_PATIENCE = Duration.ofMinutes(5);
+
     /** One operation's way through the gate. */
     private record Lanes(Call.Operation operation, Gate.Circuit circuit, TaskQueue first, TaskQueue retries) {}
 
@@ -200,6 +203,14 @@ public final class Dispatcher {
         }
     }
 
+    /** Notes an answer to a look-up that can't be used. Returns whether to give up a call that no budget would end. */
+    boolean hasStayedUnusable(Task task) {
+        if (task.unusableSince == 0) {
+            task.unusableSince = store.elapsedMillis();
+        }
+        return !hasBudget(task) && store.elapsedMillis() - task.unusableSince >= UNUSABLE_PATIENCE.toMillis();
+    }
+
     /** Returns whether the service has taken the call back. */
     boolean expire(Task task) {
         return store.attempt(tx -> caller.onExpired(tx, store.slots().current(task.subject), task.call)) == null;
@@ -338,9 +349,12 @@ public final class Dispatcher {
     }
 
     private boolean wasSpent(Task task, long millisAgo) {
-        return isForward(task.call)
-                && !needsReconciling(task.call)
+        return hasBudget(task)
                 && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
+    }
+
+    private boolean hasBudget(Task task) {
+        return isForward(task.call) && !needsReconciling(task.call);
     }
 
     /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */

@@ -42,6 +42,9 @@ public interface Provider {
     /** The provider will never take this request. It did nothing. */
     record Invalid(String error) implements Answer {}
 
+    /** A look-up was turned down as invalid, or its answer can't be read. Asking again may never help. */
+    record Unusable(String error) implements Answer {}
+
     /** This request may have executed, or may yet. */
     record InDoubt(String error) implements Answer {}
 }

@@ -42,6 +42,9 @@ final class Task extends Slot.Pin {
     /** On the store's elapsed time. */
     long failingSince = NOT_FAILING;
 
+    /** When a look-up first got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer. */
+    long unusableSince;
+
     String error = "";
 
     @Nullable
@@ -88,6 +91,7 @@ final class Task extends Slot.Pin {
         Task task = new Task(service, format, subject, format.load(subject, row.getCall()), place);
         task.outageMillis = row.getOutageMillis();
         task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
+        task.unusableSince = row.getUnusableSince();
         task.error = row.getError();
         return task;
     }
@@ -96,6 +100,7 @@ final class Task extends Slot.Pin {
         StoredTask.Builder row = StoredTask.newBuilder()
                 .setCall(format.store(subject, call))
                 .setOutageMillis(outageMillis)
+                .setUnusableSince(unusableSince)
                 .setError(error);
         return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
     }

@@ -13,7 +13,6 @@ import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.Failures;
-import larkspur.saga.transactions.ParkedMessages;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.Batch;
@@ -124,30 +123,45 @@ public final class Inbox {
             store.world().drill().onEvent(store.id().service(), event.subject().key());
         });
         if (failure != null) {
-            Envelope dated = event.envelope().toBuilder()
-                    .setIncarnation(store.header().incarnation())
-                    .setError(Failures.describe(failure))
-                    .build();
-            setAside(dated, earlierFailures, failure);
+            setAside(event, earlierFailures, failure);
         }
     }
 
     /** Handles an event that was set aside, perhaps in an earlier incarnation. */
     public void handleAgain(Envelope event, int earlierFailures) {
-        boolean reconcile =
-                event.getReconcile() || event.getIncarnation() != store.header().incarnation();
-        handle(open(event.toBuilder().setReconcile(reconcile).build()), earlierFailures);
+        handle(open(event.getIncarnation() == store.header().incarnation() ? event : aged(event)), earlierFailures);
     }
 
-    private void setAside(Envelope event, int earlierFailures, RuntimeException failure) {
+    /** The service has acted on the event's age, and is not told of it again. */
+    public void defer(Message event) {
+        retryLater(
+                event.setAsideIn(store.header().incarnation()).toBuilder()
+                        .clearOld()
+                        .build(),
+                0,
+                FIRST_WAIT_MILLIS);
+    }
+
+    /** Marks an event that was stored before a cold start. */
+    static Envelope aged(Envelope event) {
+        return event.toBuilder().setReconcile(true).setOld(true).build();
+    }
+
+    private void setAside(Message event, int earlierFailures, RuntimeException failure) {
         int failures = earlierFailures + 1;
         boolean hopeless = failures >= TRIES || failure instanceof UnreadableException;
         // Operators replay by subject, so an event without one would stay parked for good.
-        if (hopeless && !event.getSubject().isEmpty() && park(event, failure)) {
-            return;
+        if (!(hopeless && !event.subject().key().isEmpty() && park(event, failure))) {
+            retryLater(
+                    event.setAsideIn(store.header().incarnation()),
+                    failures,
+                    (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS));
         }
-        long wait = (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS);
-        long due = store.elapsedMillis() + wait / 2 + store.world().random().nextLong(wait / 2);
+    }
+
+    private void retryLater(Envelope event, int failures, long mostMillis) {
+        long due =
+                store.elapsedMillis() + mostMillis / 2 + store.world().random().nextLong(mostMillis / 2);
         FAILED.insert(
                 store.rows(),
                 Bytes.of(due, store.world().random().nextLong()),
@@ -156,10 +170,10 @@ public final class Inbox {
     }
 
     /** False if the service can't report it either. Parked in silence, no operator would ever know to replay it. */
-    private boolean park(Envelope event, RuntimeException failure) {
+    private boolean park(Message event, RuntimeException failure) {
         return store.attempt(tx -> {
-                    ParkedMessages.add(tx, event);
-                    service.onParked(tx, open(event), Failures.describe(failure));
+                    tx.park(event);
+                    service.onParked(tx, event, Failures.describe(failure));
                 })
                 == null;
     }

@@ -139,7 +139,7 @@ public final class Outbox {
                 Objects.requireNonNull(BATCHES.get(store.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
         boolean old = sequence <= header.reconcileUpTo();
         return batch.getEventsList().stream()
-                .map(event -> old ? event.toBuilder().setReconcile(true).build() : event)
+                .map(event -> old ? Inbox.aged(event) : event)
                 .map(event -> new Message(store.slots().of(event.getSubject()), event))
                 .toList();
     }

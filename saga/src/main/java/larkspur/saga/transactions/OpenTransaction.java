@@ -221,6 +221,16 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public void defer(Message event) {
+        afterWrites = with(afterWrites, () -> store.outputs().defer(event));
+    }
+
+    @Override
+    public void park(Message event) {
+        ParkedMessages.add(this, event.setAsideIn(incarnation()));
+    }
+
+    @Override
     @SuppressWarnings("unchecked") // It is shown only rows of this table.
     public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {
         awaited = with(

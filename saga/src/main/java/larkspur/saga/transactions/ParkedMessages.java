@@ -8,12 +8,12 @@ import larkspur.rules.v1.Envelope;
 import larkspur.saga.v1.ParkedEvents;
 
 /** The events that a service has given up on, by subject. They stay until an operator's replay takes them. */
-public final class ParkedMessages {
+final class ParkedMessages {
     private static final Table<ParkedEvents> PARKED = new Table<>('P', ParkedEvents.getDefaultInstance());
 
     private ParkedMessages() {}
 
-    public static void add(Rows rows, Envelope event) {
+    static void add(Rows rows, Envelope event) {
         ByteString subject = event.getSubject();
         PARKED.put(
                 rows,

@@ -26,6 +26,8 @@ public final class ServiceStore {
 
         void redeliver(Envelope event);
 
+        void defer(Message event);
+
         /** Throws if the service can't make such a call. */
         void check(Call call);
 

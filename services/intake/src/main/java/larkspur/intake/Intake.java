@@ -102,7 +102,7 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public void onEvent(Transaction tx, Message event) {
         try {
-            Reconciler.requireCurrent(tx, event);
+            Reconciler.heed(tx, event);
             progress.reactions().handle(tx, event);
         } catch (RuntimeException e) {
             // Every handler reads its order before it writes, so one whose order is away has done nothing.

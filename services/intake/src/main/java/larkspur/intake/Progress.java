@@ -1,10 +1,12 @@
 package larkspur.intake;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import larkspur.events.Events;
+import larkspur.events.Holds;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.FoundCalledOff;
@@ -21,6 +23,7 @@ import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
 import larkspur.events.Reactions;
 import larkspur.events.v1.Reason;
@@ -65,7 +68,7 @@ final class Progress {
     Progress() {
         on(PaymentAuthorized.class, Progress::authorized);
         on(StockReserved.class, (order, _) -> reserved(order));
-        on(ShipmentBooked.class, Progress::confirm);
+        reactions.on(ShipmentBooked.class, Progress::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
         on(FoundCalledOff.class, (order, found) -> calledOff(order, found.declined()));
@@ -94,7 +97,7 @@ final class Progress {
                 stick(order, state, Reason.PROCESSING_ERROR);
             }
         });
-        Reconciler.check(order);
+        Reconciler.checkUntilAnswered(order);
     }
 
     /** The dead letter that an event would file, if it can be read. */
@@ -164,10 +167,39 @@ final class Progress {
         });
     }
 
-    private static void confirm(StoredOrder order, ShipmentBooked booked) {
+    /** A confirmation can't be taken back, so news that has waited must not make one on a hold that is gone by now. */
+    private static void booked(OrderWork work, ShipmentBooked booked) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
         if (order.state().isFinal()) {
             return;
         }
+        Message news = Objects.requireNonNull(work.cause());
+        long expiresAt = order.state().holdExpiresAt;
+        if (Reconciler.isBehind(order) && (news.isOld() || news.isRepeated())) {
+            if (order.state().step != Step.SHIPPING) {
+                order.change(state -> reach(order, state, Step.SHIPPING));
+            }
+            Reconciler.check(order);
+            work.tx().defer(news);
+        } else if (!Reconciler.isBehind(order)
+                && Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
+            work.tx().park(news);
+            order.change(state -> {
+                DeadLetters.file(
+                        order, state, Step.DONE, Holds.reasonToPark(expiresAt), Holds.errorToPark(expiresAt), false);
+                reach(order, state, Step.SHIPPING);
+                stick(order, state, Holds.reasonToPark(expiresAt));
+            });
+            if (expiresAt == Holds.GONE) {
+                // Now that it is stuck, a look-up may end it.
+                Reconciler.doubt(order);
+            }
+        } else {
+            confirm(order, booked);
+        }
+    }
+
+    private static void confirm(StoredOrder order, ShipmentBooked booked) {
         order.change(state -> {
             History.stepEnded(state, Step.SHIPPING, Outcome.BOOKED, order.age());
             state.status = Status.CONFIRMED;
@@ -248,7 +280,7 @@ final class Progress {
                 state.hold = Hold.NONE;
             }
         });
-        Reconciler.check(order);
+        Reconciler.checkUntilAnswered(order);
     }
 
     private static void followUpParked(StoredOrder order, FollowUpParked parked) {
@@ -263,6 +295,7 @@ final class Progress {
                 state.hold = Hold.UNKNOWN;
             }
         });
+        Reconciler.checkUntilAnswered(order);
     }
 
     private static void reach(StoredOrder order, OrderState state, Step step) {

@@ -1,13 +1,9 @@
 package larkspur.intake;
 
 import java.util.List;
-import java.util.Set;
-import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
-import larkspur.events.OrderEvent.HoldRenewed;
-import larkspur.events.OrderEvent.ShipmentBooked;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
@@ -20,7 +16,6 @@ import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
 import larkspur.rules.Message;
 import larkspur.rules.Transaction;
-import larkspur.rules.UnreadableException;
 
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
@@ -34,8 +29,6 @@ final class Reconciler {
 
     /** With ten steps a second, a shard does about as many look-ups as it has calls in a sale. */
     private static final int LETTERS_AT_A_TIME = 128;
-
-    private static final Set<Integer> CONFIRMING = Events.typesOf(List.of(ShipmentBooked.class, HoldRenewed.class));
 
     private Reconciler() {}
 
@@ -55,17 +48,28 @@ final class Reconciler {
     }
 
     /**
-     * Has an event parked if it could confirm an order and was failing before a cold start. Since the copy it may have been parked,
-     * and its order cancelled. Parking makes the order stuck, so it is looked up before a replay hands the event back.
+     * Old news may have been overtaken, as when intake failed on it after the copy and the order was cancelled. So it puts its order
+     * behind again, even if that has been looked up since the restore.
      */
-    static void requireCurrent(Transaction tx, Message event) {
-        boolean setAside = event.payload() == null && event.envelope().getIncarnation() != 0;
-        if (setAside
-                && event.envelope().getIncarnation() != tx.incarnation()
-                && CONFIRMING.contains(event.type())
-                && isBehind(StoredOrder.get(tx, event.subject()))) {
-            throw new UnreadableException("before its shard restarted, it failed with "
-                    + event.envelope().getError());
+    static void heed(Transaction tx, Message event) {
+        if (event.isOld() && !event.subject().key().isEmpty()) {
+            doubt(StoredOrder.get(tx, event.subject()));
+        }
+    }
+
+    /** Has the order looked up again before it claims anything, or takes a command. */
+    static void doubt(StoredOrder order) {
+        if (!isBehind(order) && !Backlogs.isFinished(order.state())) {
+            order.change(state -> state.incarnation = 0);
+            checkUntilAnswered(order);
+        }
+    }
+
+    /** For an order that may have just got a dead letter. A look-up may be lost, and the sweep asks again. */
+    static void checkUntilAnswered(StoredOrder order) {
+        if (check(order) && !order.state().letters.isEmpty()) {
+            SWEEP.set(
+                    order.tx(), SWEEP.get(order.tx()).toBuilder().setAgain(true).build());
         }
     }
 
@@ -82,7 +86,7 @@ final class Reconciler {
     /** Takes the look-ups of orders with dead letters a little further. */
     static void sweep(Transaction tx) {
         ReconcileSweep sweep = SWEEP.get(tx);
-        if (sweep.getIncarnation() != tx.incarnation()) {
+        if (sweep.getIncarnation() != tx.incarnation() || (sweep.getDone() && sweep.getAgain())) {
             sweep = ReconcileSweep.newBuilder().setIncarnation(tx.incarnation()).build();
         }
         if (sweep.getDone()) {
@@ -126,7 +130,8 @@ final class Reconciler {
             state.incarnation = order.tx().incarnation();
             state.reconciled |= !ledger.verdicts().isEmpty();
             if (!state.isFinal() && state.step != Step.PAYMENT) {
-                state.holdExpiresAt = ledger.holdExpiresAt();
+                // The hold of an order that has been called off is as good as voided.
+                state.holdExpiresAt = ledger.isCalledOff() ? Holds.GONE : ledger.holdExpiresAt();
             } else if (state.isFinal() && ledger.undone(Effect.HOLD).isPresent()) {
                 state.holdExpiresAt = Holds.GONE;
             }
@@ -140,7 +145,7 @@ final class Reconciler {
         }
     }
 
-    private static boolean isBehind(StoredOrder order) {
+    static boolean isBehind(StoredOrder order) {
         return order.state().incarnation != order.tx().incarnation() && !Backlogs.isFinished(order.state());
     }
 
@@ -154,8 +159,10 @@ final class Reconciler {
             case PAYMENT ->
                 ledger.outcome(Effect.RESERVATION).isPresent()
                         || (order.state().hold == Hold.NONE
-                                && !Holds.hasExpired(
-                                        ledger.holdExpiresAt(), order.tx().wallMillis()));
+                                && (ledger.hasUnreversedHold()
+                                        || !Holds.hasExpired(
+                                                ledger.holdExpiresAt(),
+                                                order.tx().wallMillis())));
             case STOCK ->
                 ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(order, ledger, Effect.RESERVATION);
             case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(order, ledger, Effect.BOOKING);

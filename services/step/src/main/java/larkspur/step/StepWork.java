@@ -182,14 +182,8 @@ public final class StepWork {
     }
 
     void expire(Call call) {
-        if (CallRequest.in(call).holdExpiresAt() == Holds.GONE) {
-            park(call, Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED);
-        } else {
-            park(
-                    call,
-                    Reason.HOLD_EXPIRED,
-                    "the hold on the card has expired or is about to; a replay authorizes again");
-        }
+        long expiresAt = CallRequest.in(call).holdExpiresAt();
+        park(call, Holds.reasonToPark(expiresAt), Holds.errorToPark(expiresAt));
     }
 
     void park(Call call, Reason reason, String error) {
