@@ -87,3 +87,16 @@ A model that wrote none of these changes read their diffs and the code around th
 | `RowsTest`: a leftover link is not overwritten (01466ed) | Accepted, with a caveat | The added restart is the crash, and leftovers are now deleted at a start. The link has the number 3, which is the next file's. Nothing asserts that, so the test would pass emptily if the numbering changed |
 | `RowsTest`: an interrupted install (01466ed) | Accepted | It deletes a file of rows where it deleted RocksDB's `CURRENT`. The old rows are unusable either way, and the assertions are the same |
 | `PeerNetworkTest`: protocol version 2 (4bd4f5f) | Accepted | A later version is still refused by name with nothing delivered, and the pinned frame differs only in that byte. The test of an earlier version is new |
+
+## Two faults of the simulation
+
+Seeds 8679 and 8951 failed through faults of the simulation itself. 498c5cc repaired both, and changed three other pieces of test code. A model that did not write
+the change read its diff and the code around it. It did not run the tests or the seeds.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Simulation's `Storm`: no second process of a node whose disk is set to cut its power (seed 8951) | Accepted, with a caveat | The old storm was wrong. The end of the power fault reached only the second process's disk. The first disk came back still set, killed its process, and no fault's end started that node again. No check or limit changed. But this overlap is now left out, where disarming the first disk would have kept it, so the seed plays another storm and its passing shows little. A power loss can still be set during or after the two processes |
+| Simulation's `Fleet`: a node halts if it learns over the Raft network that it is gone (seed 8679) | Accepted | `Directory` throws on that news by design, and the throw ends a real process whichever message brought it. The simulation took it for a failure on one of its two networks. It now uses the same wrapper on both, which still rethrows unless the node's own map says that it is gone |
+| `IntakeTest`: old news of a booking leaves its order `pending`, where it made it `stuck` | **Weaker than it need be** | The old outcome is outdated, since such news is now deferred. The test still requires no confirmation, one look-up and `charge: unknown`, and adds that a retry is deferred again. But its input changed too. It sets `old` by hand, and `LateBookingTest` copies the disks while the news is still in the outbox. So no scripted test has news that intake was failing on before the cold start, which was seed 8343's case. `LateBookingTest` should also take a copy after the first failure, and should read an order before its old news arrives |
+| `RulesBench`: `defer` and `park` | Accepted, with a caveat | Both are new methods of `Transaction`, and no assertion changed. `defer` marks the event as `Inbox` does. `park` omits the incarnation that the real one records, and the bench never marks an event as old, so a parked booking that is replayed after a cold start looks fresh there |
+| `HttpProviderTest`: an unreadable look-up is `Unusable`, where it was `InDoubt` | Accepted | The type is new, and a call whose key is being closed is in doubt already. An unreadable answer to the call itself must still be `InDoubt`. The messages and the number of answers are as exact as before |
