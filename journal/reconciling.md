@@ -91,6 +91,8 @@ A confirmation can't be taken back, and the news of a booking in a backup may ha
 
 A reader may have had the order looked up before the old news arrives, and an old `HoldRenewed` would then overwrite what the look-up found. That is why any old event puts
 the order behind again. The same check now parks a booking that intake hears of after the hold's end, which used to be confirmed with a capture that had to fail.
+A second reader found that this check trusted intake's own note of the expiry, which is missing if the booking overtakes payment's news, so the booking now carries it. The deferral also
+had no end, and a 401 or 404 did not count as unusable.
 
 ## A look-up that never has a usable answer
 

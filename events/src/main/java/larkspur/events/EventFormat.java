@@ -59,8 +59,8 @@ final class EventFormat {
             case StockReserved(long expiresAt) ->
                 out.getStockReservedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
             case OutOfStock _ -> out.getOutOfStockBuilder();
-            case ShipmentBooked(String tracking) ->
-                out.getShipmentBookedBuilder().setTrackingNumber(tracking);
+            case ShipmentBooked(String tracking, long expiresAt) ->
+                out.getShipmentBookedBuilder().setTrackingNumber(tracking).setHoldExpiresAt(expiresAt);
             case Undeliverable _ -> out.getUndeliverableBuilder();
             case ShipmentCancelled _ -> out.getShipmentCancelledBuilder();
             case StepDelayed(Step step, long failing, long next) ->
@@ -128,7 +128,10 @@ final class EventFormat {
             case HOLD_RENEWED -> new HoldRenewed(in.getHoldRenewed().getHoldExpiresAt());
             case STOCK_RESERVED -> new StockReserved(in.getStockReserved().getHoldExpiresAt());
             case OUT_OF_STOCK -> new OutOfStock();
-            case SHIPMENT_BOOKED -> new ShipmentBooked(in.getShipmentBooked().getTrackingNumber());
+            case SHIPMENT_BOOKED ->
+                new ShipmentBooked(
+                        in.getShipmentBooked().getTrackingNumber(),
+                        in.getShipmentBooked().getHoldExpiresAt());
             case UNDELIVERABLE -> new Undeliverable();
             case SHIPMENT_CANCELLED -> new ShipmentCancelled();
             case STEP_DELAYED ->

@@ -63,7 +63,7 @@ public sealed interface OrderEvent extends Message.Payload {
     record OutOfStock() implements OrderEvent {}
 
     // From shipping.
-    record ShipmentBooked(String trackingNumber) implements OrderEvent {}
+    record ShipmentBooked(String trackingNumber, long holdExpiresAt) implements OrderEvent {}
 
     record Undeliverable() implements OrderEvent {}
 

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import static java.util.Map.entry;
 import static larkspur.intake.v1.HistoryEntry.Outcome.AUTHORIZED;
 import static larkspur.intake.v1.HistoryEntry.Outcome.BOOKED;
 import static larkspur.intake.v1.HistoryEntry.Outcome.CAPTURED;
@@ -115,6 +116,34 @@ class IntakeTest {
         assertThat(bench.read(order))
                 .extracting(Order::getStatus, Order::getCharge)
                 .containsExactly(Status.PENDING, Charge.CHARGE_UNKNOWN);
+    }
+
+    @Test
+    void aBookingThatOvertakesPaymentsNewsIsStillHeldToTheHoldsEnd() {
+        Order order = bench.place("key");
+        long expiresAt = bench.wallMillis + 60_000;
+        for (var step : List.of(
+                entry(bench.payment, "authorized"), entry(bench.stock, "reserved"), entry(bench.shipping, "booked"))) {
+            RulesBench.Place place = step.getKey();
+            place.hear(place.waitingSenders().getFirst().remove());
+            Sent sent = place.calls.removeFirst();
+            place.caller()
+                    .onVerdict(
+                            place,
+                            sent.subject(),
+                            sent.call(),
+                            Verdict.newBuilder()
+                                    .setResult(step.getValue())
+                                    .setExpiresAt(expiresAt)
+                                    .build());
+        }
+        bench.wallMillis = expiresAt;
+
+        bench.intake.hear(bench.intake.waitingSenders().getLast().remove());
+
+        assertThat(bench.read(order))
+                .extracting(Order::getStatus, Order::getReason)
+                .containsExactly(Status.STUCK, Reason.HOLD_EXPIRED);
     }
 
     @Test

@@ -387,7 +387,7 @@ final class RulesBench {
         @Override
         public void park(Message event) {
             parked.computeIfAbsent(event.subject().key(), _ -> new ArrayList<>())
-                    .add(event.envelope());
+                    .add(event.setAsideIn(incarnation));
         }
 
         @Override

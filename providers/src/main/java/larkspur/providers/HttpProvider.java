@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class HttpProvider implements Provider {
     private static final Headers JSON = Headers.of("content-type", "application/json");
 
+    private static final String LOOK_UP = "/v1/lookup";
+
     private final List<HttpClient> regions;
     private final Duration timeout;
     private final CallBodies bodies = new CallBodies();
@@ -62,13 +64,8 @@ public final class HttpProvider implements Provider {
     public void lookUp(Subject order, @Nullable Call closing, Consumer<Answer> callback) {
         String id = new OrderRef(order.key()).id();
         String close = closing == null ? "" : closing.key().text(id, closing.operation());
-        HttpRequest lookup = HttpRequest.post("/v1/lookup", traced(order, JSON), bodies.lookUp(order, id, close));
-        // A look-up that is turned down as invalid says nothing of the call that it is about.
-        exchange(
-                order,
-                lookup,
-                Verdicts::list,
-                answer -> callback.accept(answer instanceof Invalid(String error) ? new Unusable(error) : answer));
+        HttpRequest lookup = HttpRequest.post(LOOK_UP, traced(order, JSON), bodies.lookUp(order, id, close));
+        exchange(order, lookup, Verdicts::list, callback);
     }
 
     @Override
@@ -101,6 +98,10 @@ public final class HttpProvider implements Provider {
         return switch (result) {
             case HttpClient.NotSent(String cause) -> new Refused(path + " was not sent: " + cause);
             case HttpClient.InDoubt(String cause) -> new InDoubt(path + " was not answered: " + cause);
+            // A look-up that is turned down says nothing of the call that it is about.
+            case HttpResponse response
+            when path.equals(LOOK_UP) && response.status() / 100 == 4 && response.status() != 429 ->
+                new Unusable(describe(path, response));
             case HttpResponse response ->
                 switch (response.status()) {
                     case 200 -> reader.apply(response.body());

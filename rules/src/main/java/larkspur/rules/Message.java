@@ -86,7 +86,10 @@ public final class Message {
 
     /** As a subscriber keeps it. */
     public Envelope setAsideIn(int incarnation) {
-        return envelope().toBuilder().setIncarnation(incarnation).build();
+        return envelope().toBuilder()
+                .setIncarnation(incarnation)
+                .clearDeferrals()
+                .build();
     }
 
     public Envelope envelope() {

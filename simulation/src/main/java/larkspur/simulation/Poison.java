@@ -24,6 +24,7 @@ final class Poison implements Drill {
     private final Dice dice;
     private final Map<String, Double> shares = new HashMap<>();
     private final Set<String> failingEvents = new HashSet<>();
+    private boolean failedAnEvent;
 
     Poison(Dice dice) {
         this.dice = dice;
@@ -54,8 +55,13 @@ final class Poison implements Drill {
     @Override
     public void onEvent(String service, ByteString subject) {
         if (failingEvents.contains(service) && subject.startsWith(CUSTOMER)) {
+            failedAnEvent = true;
             throw new IllegalStateException("a drill");
         }
+    }
+
+    boolean hasFailedAnEvent() {
+        return failedAnEvent;
     }
 
     /** Reaches the rules that read a row itself, and not the state in it. */

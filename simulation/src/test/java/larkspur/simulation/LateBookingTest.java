@@ -50,6 +50,68 @@ class LateBookingTest {
     }
 
     @Test
+    void newsThatWasFailingInTheBackupIsHeldToTheSameLookUp() {
+        run(shop -> {
+            SeenOrder order = bookWhileIntakeIsDown(shop);
+            shop.world.fleet.poison().failEvents("intake", true);
+            INTAKE.forEach(node -> shop.world.fleet.cluster().process(node).resume());
+            shop.world.simulation.runUntil(shop.world.fleet.poison()::hasFailedAnEvent, Duration.ofSeconds(10));
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+            Backups.Copy copy = shop.world.backups.take();
+            cancelOnceStuck(shop, order);
+
+            shop.world.backups.restore(copy);
+            shop.awaitNodes();
+            shop.idle(30);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+        });
+    }
+
+    @Test
+    void aLookUpThatCameBeforeTheOldNewsStillCounts() {
+        run(shop -> {
+            SeenOrder order = bookWhileIntakeIsDown(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.fleet.poison().failEvents("intake", true);
+            thawIntake(shop);
+            cancelOnceStuck(shop, order);
+
+            shop.world.backups.restore(copy);
+            STEPS.forEach(node -> shop.world.fleet.cluster().process(node).pause());
+            shop.idle(10);
+            shop.read(order);
+            shop.idle(5);
+            assertThat(shop.read(order).getCharge())
+                    .as("once it has been looked up")
+                    .isEqualTo("uncharged");
+            STEPS.forEach(node -> shop.world.fleet.cluster().process(node).resume());
+            shop.awaitNodes();
+            shop.idle(30);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+        });
+    }
+
+    @Test
+    void newsWhoseLookUpNeverSucceedsEndsInADeadLetter() {
+        run(shop -> {
+            SeenOrder order = bookWhileIntakeIsDown(shop);
+            shop.fail("garbage lookup");
+            shop.world.fleet.restartAll();
+            shop.idle(400);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+
+            shop.heal();
+            shop.idle(30);
+            assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(10);
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
     void aPowerLossWithTheNewsOnItsWayNeedsNoOperator() {
         run(shop -> {
             SeenOrder order = bookWhileIntakeIsDown(shop);
@@ -92,6 +154,13 @@ class LateBookingTest {
         shop.idle(4);
         assertThat(shop.executed()).containsExactly("authorize", "reserve", "book");
         return order;
+    }
+
+    private static void cancelOnceStuck(Shop shop, SeenOrder order) {
+        shop.idle(15);
+        shop.world.fleet.poison().failEvents("intake", false);
+        assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+        shop.idle(15);
     }
 
     private static void thawIntake(Shop shop) {

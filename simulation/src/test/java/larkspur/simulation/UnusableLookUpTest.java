@@ -91,6 +91,7 @@ class UnusableLookUpTest {
     @ParameterizedTest
     @CsvSource({
         "capture, 400, false, payment",
+        "capture, 404, false, payment",
         "capture, 200, false, payment",
         "capture, 400, true, payment",
         "authorize, 200, true, payment",

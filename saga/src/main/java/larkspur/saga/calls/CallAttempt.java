@@ -132,7 +132,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                     Result.UNUSED,
                     switch (elsewhere) {
                         case Provider.Throttled _ -> () -> dispatcher.putBack(task);
-                        case Provider.Unusable(String error) -> () -> lookUpFailed(error);
+                        case Provider.Unusable(String error) -> () -> lookUpFailed(error, this::postpone);
                         default -> this::postpone;
                     });
             return;
@@ -197,7 +197,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 task.call = task.call.withDoubt(true);
                 fail(error, ownFault);
             }
-            case Provider.Unusable(String error) -> lookUpFailed(error);
+            case Provider.Unusable(String error) -> lookUpFailed(error, () -> fail(error, ownFault));
             case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");
         }
     }
@@ -220,11 +220,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
     }
 
-    private void lookUpFailed(String error) {
+    private void lookUpFailed(String error, Runnable retry) {
         if (dispatcher.hasStayedUnusable(task)) {
             park(error);
         } else {
-            fail(error, false);
+            retry.run();
         }
     }
 

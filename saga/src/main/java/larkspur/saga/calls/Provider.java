@@ -42,7 +42,7 @@ public interface Provider {
     /** The provider will never take this request. It did nothing. */
     record Invalid(String error) implements Answer {}
 
-    /** A look-up was turned down as invalid, or its answer can't be read. Asking again may never help. */
+    /** A look-up was turned down, or its answer can't be read. Asking again may never help. */
     record Unusable(String error) implements Answer {}
 
     /** This request may have executed, or may yet. */

@@ -137,6 +137,7 @@ public final class Inbox {
         retryLater(
                 event.setAsideIn(store.header().incarnation()).toBuilder()
                         .clearOld()
+                        .setDeferrals(event.envelope().getDeferrals() + 1)
                         .build(),
                 0,
                 FIRST_WAIT_MILLIS);

@@ -63,6 +63,9 @@ final class Progress {
             HoldRenewed.class,
             FoundCalledOff.class));
 
+    /** About five minutes, as for a call whose look-ups can't be used. */
+    private static final int MOST_DEFERRALS = 400;
+
     private final Reactions reactions = new Reactions();
 
     Progress() {
@@ -174,22 +177,15 @@ final class Progress {
             return;
         }
         Message news = Objects.requireNonNull(work.cause());
-        long expiresAt = order.state().holdExpiresAt;
-        if (Reconciler.isBehind(order) && (news.isOld() || news.isRepeated())) {
-            if (order.state().step != Step.SHIPPING) {
-                order.change(state -> reach(order, state, Step.SHIPPING));
-            }
-            Reconciler.check(order);
-            work.tx().defer(news);
-        } else if (!Reconciler.isBehind(order)
-                && Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
-            work.tx().park(news);
-            order.change(state -> {
-                DeadLetters.file(
-                        order, state, Step.DONE, Holds.reasonToPark(expiresAt), Holds.errorToPark(expiresAt), false);
-                reach(order, state, Step.SHIPPING);
-                stick(order, state, Holds.reasonToPark(expiresAt));
-            });
+        // Fresh news may have overtaken payment's, and news that was set aside may be older than a renewal or a
+        // look-up.
+        boolean setAside = news.isOld() || news.isRepeated();
+        long expiresAt = setAside ? order.state().holdExpiresAt : booked.holdExpiresAt();
+        if (setAside && Reconciler.isBehind(order)) {
+            awaitLookUp(order, news);
+        } else if (Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
+            order.change(state -> state.holdExpiresAt = expiresAt);
+            parkBooking(order, news, Holds.reasonToPark(expiresAt), Holds.errorToPark(expiresAt));
             if (expiresAt == Holds.GONE) {
                 // Now that it is stuck, a look-up may end it.
                 Reconciler.doubt(order);
@@ -197,6 +193,32 @@ final class Progress {
         } else {
             confirm(order, booked);
         }
+    }
+
+    private static void awaitLookUp(StoredOrder order, Message news) {
+        if (news.envelope().getDeferrals() >= MOST_DEFERRALS) {
+            parkBooking(
+                    order,
+                    news,
+                    Reason.PROCESSING_ERROR,
+                    "after a restart of its shard, the providers gave no usable answer to its look-up");
+            return;
+        }
+        if (order.state().step != Step.SHIPPING) {
+            order.change(state -> reach(order, state, Step.SHIPPING));
+        }
+        Reconciler.check(order);
+        order.tx().defer(news);
+    }
+
+    private static void parkBooking(StoredOrder order, Message news, Reason reason, String error) {
+        order.tx().park(news);
+        order.change(state -> {
+            DeadLetters.file(order, state, Step.DONE, reason, error, false);
+            reach(order, state, Step.SHIPPING);
+            stick(order, state, reason);
+        });
+        Reconciler.checkUntilAnswered(order);
     }
 
     private static void confirm(StoredOrder order, ShipmentBooked booked) {

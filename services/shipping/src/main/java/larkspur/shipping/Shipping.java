@@ -45,7 +45,7 @@ public final class Shipping implements StepRules {
             case BOOKED ->
                 Holds.hasExpired(request.holdExpiresAt(), now)
                         ? new Unpaid()
-                        : new Succeeded(new ShipmentBooked(verdict.getReceipt()));
+                        : new Succeeded(new ShipmentBooked(verdict.getReceipt(), request.holdExpiresAt()));
             case UNDELIVERABLE -> new Rejected(new Undeliverable());
             case UNBOOKED, NOTHING -> new Undone();
             default -> throw StepRules.foreign(result);
