@@ -43,6 +43,7 @@ final class Replica {
     private long lineage;
     private long leadersCommitIndex;
     private long indexASecondAgo;
+    private boolean readyASecondAgo;
     private boolean busy = true;
     private boolean installing;
     /** Null until the gate opens, and while a snapshot is installed. */
@@ -227,7 +228,9 @@ final class Replica {
             return;
         }
         if (host.pulse.isSecond()) {
-            busy = log.lastIndex() - indexASecondAgo >= BUSY_ENTRIES_A_SECOND;
+            // The log of a replica that is still catching up says nothing of how busy its group is.
+            busy = !readyASecondAgo || log.lastIndex() - indexASecondAgo >= BUSY_ENTRIES_A_SECOND;
+            readyASecondAgo = leadership() != null && isReady();
             indexASecondAgo = log.lastIndex();
         }
         checkpointer.onPulse();
