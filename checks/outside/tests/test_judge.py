@@ -99,6 +99,15 @@ class JudgeTest(unittest.TestCase):
         record.calls.append(read(1.9, "good")._replace(end=5))
         self.assertEqual({}, judge(record).stories)
 
+    def test_only_a_repeated_key_is_excused_by_an_archive_that_goes_away(self) -> None:
+        for key, away_from, excused in [(0, 4.1, True), (3, 4.1, False), (0, 4.9, False)]:
+            with self.subTest(key=key, away_from=away_from):
+                record = honest_record()
+                record.faults.append(Fault("SIGKILL", 4, 5, True, victims=[1], spared=[0]))
+                record.faults.append(Fault("archive away", away_from, 9, False))
+                record.calls.append(unavailable(4.05, end=4.2)._replace(intent=key))
+                self.assertEqual(excused, "D11" not in judge(record).stories)
+
     def test_added_lines_are_caught(self) -> None:
         for number, (promise, words, lines) in enumerate(ADDED):
             with self.subTest(number=number, promise=promise):

@@ -100,7 +100,15 @@ def others_notice_nothing(evidence: Evidence, verdicts: Verdicts) -> None:
                 if fault.name.startswith("cut off"):
                     verdicts.expect("D10", took_s < WAIT_LIMIT_S, "a cut-off node held on to an order", fault, call)
             elif evidence.shard_of(call.customer) in spared and call.node not in fault.other_victims:
-                verdicts.expect("D11", not _undecided(call) and took_s < UNNOTICED_S, story, took_s, fault, call)
+                served = not _undecided(call) or _needed_the_absent_archive(evidence, call)
+                verdicts.expect("D11", served and took_s < UNNOTICED_S, story, took_s, fault, call)
+
+
+def _needed_the_absent_archive(evidence: Evidence, call: Call) -> bool:
+    """A repeated key's order may be archived. The archive can go away while a call from the fault before is still open."""
+    repeated = any(earlier.views and earlier.end < call.start for earlier in evidence.placings[call.intent])
+    periods = evidence.record.periods("archive away")
+    return repeated and call.status == 503 and any(away.start < call.end and call.start < away.end for away in periods)
 
 
 def plans_fail_no_order(evidence: Evidence, verdicts: Verdicts) -> None:
