@@ -12,7 +12,7 @@ import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import larkspur.intake.FeedMode;
+import larkspur.intake.feed.FeedMode;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;

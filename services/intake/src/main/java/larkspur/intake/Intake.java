@@ -13,6 +13,22 @@ import larkspur.events.Ledger;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
+import larkspur.intake.archive.Chores;
+import larkspur.intake.archive.LateNews;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.backlog.Loans;
+import larkspur.intake.feed.FeedMode;
+import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.operator.ActionLog;
+import larkspur.intake.operator.BulkJobs;
+import larkspur.intake.operator.OrderActions;
+import larkspur.intake.orders.DeadLetters;
+import larkspur.intake.orders.KeyEpochs;
+import larkspur.intake.orders.Progress;
+import larkspur.intake.orders.Reconciler;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Storefront;
+import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
@@ -96,7 +112,7 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public Optional<Layout<?>> layout() {
-        return Optional.of(OrderLayout.ORDERS);
+        return Optional.of(StoredOrder.layout());
     }
 
     @Override
@@ -146,9 +162,9 @@ public final class Intake implements Answerer<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
-            case REPLAY -> Interventions.answer(tx, Verb.REPLAY, request.getReplay());
-            case CANCEL -> Interventions.answer(tx, Verb.CANCEL, request.getCancel());
-            case DISMISS -> Interventions.answer(tx, Verb.DISMISS, request.getDismiss());
+            case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay());
+            case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel());
+            case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss());
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->
@@ -158,7 +174,10 @@ public final class Intake implements Answerer<Request, Reply> {
             case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs());
             case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));
             case READ_BACKLOG ->
-                Reply.newBuilder().setBacklog(backlogs.report(tx)).setFeedBacklog(FeedOutbox.backlog(tx));
+                Reply.newBuilder()
+                        .setBacklog(backlogs.report(tx)
+                                .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
+                        .setFeedBacklog(FeedOutbox.backlog(tx));
             case READ_FEED -> Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));
             case CHORE -> chores.answer(tx, request.getChore());
             case BORROW -> Reply.newBuilder().setLoan(loans.lend(tx, request.getBorrow()));

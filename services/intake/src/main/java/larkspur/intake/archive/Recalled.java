@@ -1,0 +1,65 @@
+package larkspur.intake.archive;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import larkspur.events.OrderRef;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Storefront;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.rules.Bytes;
+
+/** Completes a reply that came with a lookup. An archived order is final and has no dead letter, so no answer changes it. */
+public final class Recalled {
+    private Recalled() {}
+
+    /** Whose share of the node a lookup counts against. Operators' actions share the name "". */
+    public static String customerOf(Request request) {
+        return request.hasPlace() ? request.getPlace().getCustomer() : Storefront.readerOf(request);
+    }
+
+    /** Takes what the archive holds for the reply's lookup. */
+    public static Reply complete(Request request, Reply reply, List<Copy> found) {
+        if (request.hasList()) {
+            return page(request.getList(), reply.getOrders(), found).build();
+        }
+        if (found.isEmpty()) {
+            // A key's order exists, so its absence is the archive's fault.
+            return Storefront.refuse(request.hasPlace() ? Refusal.ARCHIVE_UNAVAILABLE : Refusal.NOT_FOUND)
+                    .build();
+        }
+        Order order = StoredOrder.view(found.getFirst());
+        Reply.Builder whole;
+        if (request.hasPlace()) {
+            whole = Storefront.repeat(request.getPlace(), order);
+        } else if (request.hasCancel()) {
+            whole = Storefront.refuse(Refusal.NOT_STUCK);
+        } else if (request.hasDismiss()) {
+            whole = Storefront.refuse(Refusal.NOT_DISMISSIBLE);
+        } else {
+            whole = Reply.newBuilder().setOrder(order);
+        }
+        return whole.build();
+    }
+
+    private static Reply.Builder page(ListOrders request, OrderPage onNodes, List<Copy> found) {
+        SortedMap<ByteString, Order> orders = new TreeMap<>(Bytes::compare);
+        found.forEach(copy -> orders.put(copy.getKey(), StoredOrder.view(copy)));
+        // Second, since an order that is on the nodes is at least as new as its copy.
+        for (Order order : onNodes.getOrdersList()) {
+            orders.put(
+                    OrderRef.parse(order.getCustomer(), order.getId())
+                            .orElseThrow()
+                            .key(),
+                    order);
+        }
+        return Storefront.page(request, List.copyOf(orders.values()));
+    }
+}

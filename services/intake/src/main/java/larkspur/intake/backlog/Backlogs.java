@@ -1,0 +1,147 @@
+package larkspur.intake.backlog;
+
+import larkspur.events.v1.Step;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.Totals;
+import larkspur.intake.v1.Verb;
+import larkspur.rules.Transaction;
+
+/** Counts a shard's unfinished orders, and holds them to its allowance: its even share of the limit, after {@link Loans}. */
+public final class Backlogs {
+    /** A job has at most this many orders on their way in a shard, so that new orders never queue behind a million. */
+    private static final int JOB_WINDOW = 4096;
+    /** A shard never lends the last part of its share, so it can take orders while those that borrowed are out of reach. */
+    private static final int KEPT_PART = 20;
+    /** One that has filled fast will go on so, and keeps this part of its backlog again for the orders that come between loans. */
+    private static final int HEADROOM_PART = 32;
+
+    public enum Tally {
+        PENDING,
+        REPLAYING,
+        STUCK_AT_PAYMENT,
+        STUCK_AT_STOCK,
+        STUCK_AT_SHIPPING,
+        FINISHING,
+        FINISHED
+    }
+
+    private final long clusterLimit;
+    private final int shards;
+
+    public Backlogs(long clusterLimit, int shards) {
+        this.clusterLimit = clusterLimit;
+        this.shards = shards;
+    }
+
+    public boolean isFull(Transaction tx) {
+        return used(tx) >= allowance(tx);
+    }
+
+    /** The allowance that it could lend. */
+    long spare(Transaction tx) {
+        long used = used(tx);
+        return allowance(tx) - Math.max(used + used / HEADROOM_PART, Math.ceilDiv(share(tx), KEPT_PART));
+    }
+
+    /** It borrows long before it is full, and after an outage until it has most of its share back. */
+    boolean isShort(Transaction tx) {
+        return spare(tx) < share(tx) * 3 / 4;
+    }
+
+    static void changeAllowance(Transaction tx, long change) {
+        Totals totals = totals(tx);
+        Tables.TOTALS.set(
+                tx,
+                totals.toBuilder()
+                        .setNetBorrowed(totals.getNetBorrowed() + change)
+                        .build());
+    }
+
+    /** Stuck orders count only while their provider is down. Captures and releases that are owed have a bound of their own. */
+    private static long used(Transaction tx) {
+        Totals totals = totals(tx);
+        long unsettled = moving(totals)
+                + whileDown(tx, Step.PAYMENT, totals.getStuckAtPayment())
+                + whileDown(tx, Step.STOCK, totals.getStuckAtStock())
+                + whileDown(tx, Step.SHIPPING, totals.getStuckAtShipping());
+        return Math.max(unsettled, totals.getFinishing());
+    }
+
+    /** How many more orders a job may set moving now. It leaves half of the limit to new orders. */
+    public long roomForJob(Transaction tx, Verb verb) {
+        Totals totals = totals(tx);
+        long half = Math.ceilDiv(Math.min(share(tx), allowance(tx)), 2);
+        return verb == Verb.REPLAY
+                ? Math.min(JOB_WINDOW - totals.getReplaying(), half - Math.max(moving(totals), totals.getFinishing()))
+                : Math.min(JOB_WINDOW * 4L, half) - totals.getFinishing();
+    }
+
+    public Backlog.Builder report(Transaction tx) {
+        Totals totals = totals(tx);
+        long stuck = totals.getStuckAtPayment() + totals.getStuckAtStock() + totals.getStuckAtShipping();
+        return Backlog.newBuilder()
+                .setMoving(moving(totals))
+                .setStuck(stuck)
+                .setFinishing(totals.getFinishing())
+                .setLimit(share(tx))
+                .setAccepted(totals.getAccepted())
+                .setSettled(totals.getAccepted() - moving(totals) - stuck);
+    }
+
+    /** The stamp of the order that was accepted last. */
+    public static long lastStamp(Transaction tx) {
+        return totals(tx).getLastStamp();
+    }
+
+    /** Counts a new pending order. */
+    public static void countAccepted(Transaction tx, long stamp) {
+        Totals totals = totals(tx);
+        Totals.Builder next = totals.toBuilder().setLastStamp(stamp).setAccepted(totals.getAccepted() + 1);
+        Tables.TOTALS.set(tx, add(next, Tally.PENDING, 1).build());
+    }
+
+    public static long accepted(Transaction tx) {
+        return totals(tx).getAccepted();
+    }
+
+    public static void recount(Transaction tx, Tally from, Tally to) {
+        if (from != to) {
+            Tables.TOTALS.set(
+                    tx, add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
+        }
+    }
+
+    private long allowance(Transaction tx) {
+        return share(tx) + totals(tx).getNetBorrowed();
+    }
+
+    /** The first shards take one more each, so that the shares add up to the cluster's limit. */
+    private long share(Transaction tx) {
+        return clusterLimit / shards + (tx.shard() < clusterLimit % shards ? 1 : 0);
+    }
+
+    private static Totals.Builder add(Totals.Builder totals, Tally tally, int delta) {
+        return switch (tally) {
+            case PENDING -> totals.setPending(totals.getPending() + delta);
+            case REPLAYING -> totals.setReplaying(totals.getReplaying() + delta);
+            case STUCK_AT_PAYMENT -> totals.setStuckAtPayment(totals.getStuckAtPayment() + delta);
+            case STUCK_AT_STOCK -> totals.setStuckAtStock(totals.getStuckAtStock() + delta);
+            case STUCK_AT_SHIPPING -> totals.setStuckAtShipping(totals.getStuckAtShipping() + delta);
+            case FINISHING -> totals.setFinishing(totals.getFinishing() + delta);
+            case FINISHED -> totals;
+        };
+    }
+
+    private static long whileDown(Transaction tx, Step step, long stuck) {
+        return stuck > 0 && Tables.OUTAGE_CLOCKS.get(step.getNumber()).get(tx).getDown() ? stuck : 0;
+    }
+
+    private static long moving(Totals totals) {
+        return totals.getPending() + totals.getReplaying();
+    }
+
+    private static Totals totals(Transaction tx) {
+        return Tables.TOTALS.get(tx);
+    }
+}

@@ -1,0 +1,74 @@
+package larkspur.intake.backlog;
+
+import java.util.Optional;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Borrow;
+import larkspur.intake.v1.Loan;
+import larkspur.intake.v1.LoanBook;
+import larkspur.intake.v1.Shortage;
+import larkspur.rules.Transaction;
+
+/**
+ * Moves unused backlog allowance from one shard to another. Each side keeps the total that has ever passed between them. The
+ * lender commits a higher total first, and the borrower only ever copies it. So whatever is lost, repeated or late, the
+ * allowances never add up to more than the limit. Nothing is paid back: a lender that runs short borrows in its turn.
+ */
+public final class Loans {
+
+    /** Between two that are short, a loan of less than this part of what the lender can spare is not worth its two commits. */
+    private static final int SMALLEST_PART = 16;
+
+    private final Backlogs backlogs;
+
+    public Loans(Backlogs backlogs) {
+        this.backlogs = backlogs;
+    }
+
+    /** Nothing unless the shard should borrow. */
+    public Optional<Shortage> shortage(Transaction tx) {
+        return backlogs.isShort(tx)
+                ? Optional.of(Shortage.newBuilder()
+                        .setShard(tx.shard())
+                        .setSpare(backlogs.spare(tx))
+                        .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap())
+                        .build())
+                : Optional.empty();
+    }
+
+    /** Evens out what the two can spare. A borrower that has missed the last loan only hears of that one. */
+    public Loan lend(Transaction tx, Borrow request) {
+        LoanBook book = Tables.LOAN_BOOK.get(tx);
+        long total = book.getLentOrDefault(request.getBorrower(), 0);
+        long more = total == request.getBorrowed() ? offer(tx, request.getSpare()) : 0;
+        if (more > 0) {
+            total += more;
+            Tables.LOAN_BOOK.set(
+                    tx, book.toBuilder().putLent(request.getBorrower(), total).build());
+            Backlogs.changeAllowance(tx, -more);
+        }
+        return Loan.newBuilder().setLender(tx.shard()).setTotal(total).build();
+    }
+
+    /** One that is not short always gives, so that after an outage no shard is left asking for ever. */
+    private long offer(Transaction tx, long borrowersSpare) {
+        long spare = backlogs.spare(tx);
+        long half = Math.min(spare, (spare - borrowersSpare) / 2);
+        if (!backlogs.isShort(tx)) {
+            return Math.min(spare, Math.max(1, half));
+        }
+        return half < spare / SMALLEST_PART ? 0 : half;
+    }
+
+    public static void take(Transaction tx, Loan loan) {
+        LoanBook book = Tables.LOAN_BOOK.get(tx);
+        long more = loan.getTotal() - book.getBorrowedOrDefault(loan.getLender(), 0);
+        if (more > 0) {
+            Tables.LOAN_BOOK.set(
+                    tx,
+                    book.toBuilder()
+                            .putBorrowed(loan.getLender(), loan.getTotal())
+                            .build());
+            Backlogs.changeAllowance(tx, more);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package larkspur.intake.operator;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.orders.DeadLetters;
+import larkspur.intake.orders.Interventions;
+import larkspur.intake.orders.Reconciler;
+import larkspur.intake.orders.StoredOrder;
+import larkspur.intake.orders.Storefront;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Job;
+import larkspur.intake.v1.JobBook;
+import larkspur.intake.v1.Jobs;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.intake.v1.StartJob;
+import larkspur.intake.v1.Verb;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+import larkspur.rules.Transactions;
+
+/**
+ * A shard's part of replaying or cancelling many orders. A job's cursor commits with the orders that it has passed, so any
+ * leader carries on where the last one stopped, and no order is taken twice. It takes only the letters that had been filed by
+ * its preview, or by its start if it had none. Their numbers say which those are, since the time of day can go back.
+ */
+public final class BulkJobs {
+    private static final int KEPT = 100;
+    /**
+     * This sets the pace. Steps are 10 ms apart, and further on a busy loop, so a job slows down when new orders need the node.
+     * With larger steps only the job's window holds it back, and that fills the node first.
+     */
+    private static final int ORDERS_AT_A_TIME = 16;
+
+    private final Backlogs backlogs;
+
+    public BulkJobs(Backlogs backlogs) {
+        this.backlogs = backlogs;
+    }
+
+    /** What a job does with a letter, and how it counts that. It returns false if the job must wait at this letter. */
+    private interface Treatment {
+        boolean apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
+    }
+
+    public static Reply.Builder start(Transaction tx, Request request) {
+        StartJob spec = request.getStartJob();
+        JobBook.Builder book = book(tx).toBuilder();
+        if (indexOf(book, spec.getId()).isEmpty()) {
+            if (book.getEntriesCount() >= KEPT) {
+                // Jobs pile up if a script starts them during an outage. Then the oldest goes although it is running.
+                book.removeEntries(IntStream.range(0, book.getEntriesCount())
+                        .filter(index -> !isRunning(book.getEntries(index)))
+                        .findFirst()
+                        .orElse(0));
+            }
+            long matched = DeadLetters.count(tx, spec.getFilter());
+            long lastNumber = DeadLetters.lastNumber(tx);
+            if (request.hasPreviewed()) {
+                matched = Math.min(matched, request.getPreviewed().getMatched());
+                lastNumber = Math.min(lastNumber, request.getPreviewed().getLastNumber());
+            }
+            book.addEntriesBuilder()
+                    .setLastNumber(lastNumber)
+                    .setJob(Job.newBuilder()
+                            .setSpec(spec)
+                            .setStartedAt(tx.wallMillis())
+                            .setMatched(matched)
+                            .setState(matched == 0 ? Job.State.FINISHED : Job.State.RUNNING));
+            Tables.JOB_BOOK.set(tx, book.build());
+            ActionLog.record(tx, Action.newBuilder().setVerb(spec.getVerb()).setJob(spec));
+        }
+        return read(tx, spec.getId());
+    }
+
+    public static Reply.Builder stop(Transaction tx, String id) {
+        JobBook.Builder book = book(tx).toBuilder();
+        OptionalInt index = indexOf(book, id);
+        if (index.isPresent() && isRunning(book.getEntries(index.getAsInt()))) {
+            Job.Builder job =
+                    book.getEntriesBuilder(index.getAsInt()).getJobBuilder().setState(Job.State.STOPPED);
+            Tables.JOB_BOOK.set(tx, book.build());
+            ActionLog.record(tx, Action.newBuilder().setVerb(Verb.STOP).setJob(job.getSpec()));
+        }
+        return read(tx, id);
+    }
+
+    public static Reply.Builder read(Transaction tx, String id) {
+        List<Job> jobs = book(tx).getEntriesList().reversed().stream()
+                .map(JobBook.Entry::getJob)
+                .filter(job -> id.isEmpty() || job.getSpec().getId().equals(id))
+                .toList();
+        return jobs.isEmpty() && !id.isEmpty()
+                ? Storefront.refuse(Refusal.NOT_FOUND)
+                : Reply.newBuilder().setJobs(Jobs.newBuilder().addAllJobs(jobs));
+    }
+
+    /**
+     * Takes the oldest job that has room a little further. Returns whether there was one. An order whose rule throws undoes its
+     * whole step, so the job then goes one at a time, and refuses that order without reading it.
+     */
+    public boolean advance(Transactions store) {
+        return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, BulkJobs::take))
+                .or(() -> store.attempt(tx -> advance(tx, 1, BulkJobs::take)))
+                .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> {
+                    refuse(entry.getJobBuilder());
+                    return true;
+                })))
+                .orElse(false);
+    }
+
+    private boolean advance(Transaction tx, int most, Treatment treatment) {
+        JobBook book = book(tx);
+        for (int index = 0; index < book.getEntriesCount(); index++) {
+            JobBook.Entry entry = book.getEntries(index);
+            long room = isRunning(entry)
+                    ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb())
+                    : 0;
+            if (room > 0) {
+                JobBook.Entry next = advance(tx, entry, (int) Math.min(room, most), treatment);
+                if (!next.equals(entry)) {
+                    Tables.JOB_BOOK.set(
+                            tx, book.toBuilder().setEntries(index, next).build());
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static JobBook.Entry advance(Transaction tx, JobBook.Entry entry, int limit, Treatment treatment) {
+        JobBook.Entry.Builder next = entry.toBuilder();
+        Job.Builder job = next.getJobBuilder();
+        // One more than it may take, so that a job which takes its last order needs no further room to find that out.
+        List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
+        for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
+            if (letter.row().getNumber() <= entry.getLastNumber()
+                    && !hasTakenAll(job)
+                    && !treatment.apply(tx, next, letter)) {
+                return next.build();
+            }
+            next.setCursor(Bytes.next(letter.key()));
+        }
+        if (letters.size() <= limit || hasTakenAll(job)) {
+            job.setState(Job.State.FINISHED);
+        }
+        return next.build();
+    }
+
+    /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
+    private static boolean take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
+        Job.Builder job = entry.getJobBuilder();
+        Verb verb = job.getSpec().getVerb();
+        StoredOrder order = StoredOrder.get(tx, letter.order());
+        // Those behind the cursor have been counted as refused.
+        long letters = DeadLetters.of(order, job.getSpec().getFilter()).stream()
+                .filter(each -> each.row().getNumber() <= entry.getLastNumber())
+                .filter(each -> ByteString.unsignedLexicographicalComparator().compare(each.key(), letter.key()) >= 0)
+                .count();
+        if (letters == 0) {
+            return true;
+        }
+        if (Reconciler.check(order)) {
+            return false;
+        }
+        // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
+        boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
+        if (!dropsUnseen && Interventions.apply(verb, order).isEmpty()) {
+            job.setDone(job.getDone() + letters);
+        } else {
+            refuse(job);
+        }
+        return true;
+    }
+
+    private static boolean hasTakenAll(Job.Builder job) {
+        return job.getDone() + job.getRefused() >= job.getMatched();
+    }
+
+    private static void refuse(Job.Builder job) {
+        job.setRefused(job.getRefused() + 1);
+    }
+
+    private static boolean isRunning(JobBook.Entry entry) {
+        return entry.getJob().getState() == Job.State.RUNNING;
+    }
+
+    private static OptionalInt indexOf(JobBook.Builder book, String id) {
+        return IntStream.range(0, book.getEntriesCount())
+                .filter(index ->
+                        book.getEntries(index).getJob().getSpec().getId().equals(id))
+                .findFirst();
+    }
+
+    private static JobBook book(Transaction tx) {
+        return Tables.JOB_BOOK.get(tx);
+    }
+}

@@ -1,0 +1,64 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import larkspur.events.OrderRef;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Catalog;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Slice;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/**
+ * Says where in the archive an order may be. The files don't change, so a {@link Lookup} describes the archive as of its
+ * transaction for ever.
+ */
+public final class ArchiveLookups {
+
+    private ArchiveLookups() {}
+
+    /** Whether the archive may hold an order with this stamp, or a later one. */
+    public static boolean reach(Transaction tx, long stamp) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        return catalog.getEdition() > 0 && stamp <= catalog.getNewestStamp();
+    }
+
+    public static Optional<Lookup> lookup(Transaction tx, OrderRef order) {
+        return reach(tx, order.stamp())
+                ? Optional.of(lookup(tx, order.key(), Bytes.next(order.key()), 1))
+                : Optional.empty();
+    }
+
+    static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
+        Catalog catalog = Tables.CATALOG.get(tx);
+        return Lookup.newBuilder()
+                .setArchive(catalog.getArchive())
+                .setEdition(catalog.getEdition())
+                .setFrom(from)
+                .setTo(to)
+                .setLimit(limit)
+                .addAllSlices(overlapping(tx, from, to))
+                .build();
+    }
+
+    public static List<Slice> overlapping(Transaction tx, ByteString from, ByteString to) {
+        List<Slice> slices = new ArrayList<>();
+        List<ByteString> ends = Tables.SLICE_ENDS.get(tx).getEndsList();
+        for (ByteString end : ends.subList(Math.abs(placeOf(tx, from) + 1), ends.size())) {
+            slices.add(Objects.requireNonNull(Tables.SLICES.get(tx, end), "a slice has no row"));
+            if (Bytes.compare(end, to) >= 0) {
+                break;
+            }
+        }
+        return slices;
+    }
+
+    public static int placeOf(Transaction tx, ByteString end) {
+        return Collections.binarySearch(Tables.SLICE_ENDS.get(tx).getEndsList(), end, Bytes::compare);
+    }
+}

@@ -1,0 +1,123 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.tables.Tables;
+import larkspur.rules.Backoff;
+import larkspur.rules.Cell;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.OutageClock;
+
+/**
+ * Derives a waiting order's attempt, next attempt, reason and version. An order keeps the reading of its step's outage
+ * clock from its last change, and has been failing for as long as that clock has run since. So millions of orders wait
+ * without a write, and since the clock is committed and only runs forward, so does what readers see.
+ */
+final class Attempts {
+
+    private Attempts() {}
+
+    static void tick(Transaction tx, OutageTicked tick) {
+        OutageClock now = tick.clock();
+        OutageClock known = clock(tx, tick.step());
+        if (now.getChanges() >= known.getChanges() && now.getDownMillis() >= known.getDownMillis()) {
+            clockOf(tick.step()).set(tx, now);
+        }
+    }
+
+    /** The state as readers see it now. */
+    static OrderState settled(Transaction tx, ByteString key, OrderState order) {
+        if (!isBehind(tx, order)) {
+            return order;
+        }
+        OrderState settled = order.clone();
+        settle(tx, key, settled);
+        return settled;
+    }
+
+    static int current(ByteString key, OrderState settled) {
+        return settled.failingMillis == 0 ? 1 : Backoff.of(key).attemptAt(settled.failingMillis);
+    }
+
+    /** Writes into the state what readers may already have derived from it. */
+    static void settle(Transaction tx, ByteString key, OrderState order) {
+        if (!isBehind(tx, order)) {
+            return;
+        }
+        OutageClock clock = clock(tx, order.step);
+        Backoff backoff = Backoff.of(key);
+        long failing = failingMillis(order, clock);
+        long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.failingMillis);
+        order.version += rounds + clock.getChanges() - order.outageChanges;
+        order.reason = Steps.unavailable(order.step);
+        order.failingMillis = failing;
+        order.nextAttemptAt = clock.getDown()
+                ? clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing
+                : 0;
+        countNow(tx, order, clock);
+    }
+
+    /** The order has entered a step or a replay, and is at its first attempt. */
+    static void restart(Transaction tx, OrderState order) {
+        order.reason = Reason.NO_REASON;
+        order.failingMillis = 0;
+        order.nextAttemptAt = 0;
+        countNow(tx, order, clock(tx, order.step));
+    }
+
+    /** The order's own call has failed. */
+    static void delay(Transaction tx, OrderState order, StepDelayed delay) {
+        order.reason = Steps.unavailable(order.step);
+        order.countedAt = tx.wallMillis();
+        order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
+        order.nextAttemptAt = delay.nextAttemptAt();
+    }
+
+    /** The clock ticks four times a second, but changes what a reader sees only when it starts, stops or ends a round. */
+    static void awaitChange(Transaction tx, ByteString key, OrderState order) {
+        if (order.isMoving()) {
+            OutageClock clock = clock(tx, order.step);
+            long changes = clock.getChanges();
+            long failing = failingMillis(order, clock);
+            long nextRound = clock.getDownMillis() + Backoff.of(key).nextAttemptAt(failing) - failing;
+            clockOf(order.step)
+                    .awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
+        }
+    }
+
+    private static long failingMillis(OrderState order, OutageClock clock) {
+        // An outage is declared a few seconds after it began. The order has waited through as much of that as it was
+        // here for.
+        long unnoticed = Math.min(
+                clock.getUnnoticedMillis() - order.outageUnnoticedMillis,
+                Math.max(0, clock.getNoticedAt() - order.countedAt));
+        return order.failingMillis + unnoticed + clock.getDownMillis() - order.outageMillis;
+    }
+
+    private static void countNow(Transaction tx, OrderState order, OutageClock clock) {
+        order.outageMillis = clock.getDownMillis();
+        order.outageUnnoticedMillis = clock.getUnnoticedMillis();
+        order.outageChanges = clock.getChanges();
+        order.countedAt = tx.wallMillis();
+    }
+
+    private static boolean isBehind(Transaction tx, OrderState order) {
+        if (!order.isMoving()) {
+            return false;
+        }
+        OutageClock clock = clock(tx, order.step);
+        return clock.getDown() || clock.getChanges() != order.outageChanges;
+    }
+
+    private static OutageClock clock(Transaction tx, Step step) {
+        return clockOf(step).get(tx);
+    }
+
+    private static Cell<OutageClock> clockOf(Step step) {
+        return Tables.OUTAGE_CLOCKS.get(step.getNumber());
+    }
+}

@@ -1,0 +1,105 @@
+package larkspur.intake.orders;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import larkspur.events.OrderRef;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.rules.Subject;
+import larkspur.rules.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Clients' idempotency keys. A key never expires while its order is on the nodes. When the order leaves for the archive, the key
+ * moves to the {@link KeyEpochs}.
+ */
+public final class ClientKeys {
+    private static final int DIGEST_BYTES = 14;
+    /** Finding one costs more than using it. */
+    private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(ClientKeys::sha256);
+
+    private ClientKeys() {}
+
+    /** Its row is named by the bucket, then a digest of the customer and the key. */
+    record Key(ByteString row, long tokenDigest) {}
+
+    static Key keyOf(PlaceOrder request) {
+        MessageDigest sha = SHA_256.get();
+        byte[] customer = OrderRef.prefixOf(request.getCustomer()).toByteArray();
+        sha.update(customer);
+        byte[] digest = sha.digest(request.getIdempotencyKey().getBytes(UTF_8));
+        // Salted with all of the key's digest, most of which is stored nowhere.
+        sha.update(digest);
+        long token = ByteBuffer.wrap(sha.digest(request.getPaymentToken().getBytes(UTF_8)))
+                .getLong();
+        byte[] row = Arrays.copyOf(customer, Short.BYTES + DIGEST_BYTES);
+        System.arraycopy(digest, 0, row, Short.BYTES, DIGEST_BYTES);
+        return new Key(UnsafeByteOperations.unsafeWrap(row), token);
+    }
+
+    static @Nullable KeyRow find(Transaction tx, Key key) {
+        KeyRow row = Tables.CLIENT_KEYS.get(tx, key.row());
+        return row != null ? row : KeyEpochs.find(tx, key.row());
+    }
+
+    static void open(Transaction tx, Key key, long stamp) {
+        Tables.CLIENT_KEYS.insert(
+                tx,
+                key.row(),
+                KeyRow.newBuilder()
+                        .setStamp(stamp)
+                        .setTokenDigest(key.tokenDigest())
+                        .build());
+    }
+
+    /** What an order keeps of its key's name. The rest is the bucket, with which the order's own name begins. */
+    static ByteString digestOf(ByteString name) {
+        return name.substring(Short.BYTES);
+    }
+
+    static ByteString nameOf(ByteString order, ByteString digest) {
+        return order.substring(0, Short.BYTES).concat(digest);
+    }
+
+    /**
+     * Starts the window of the key of an order that is leaving the nodes. An order that came back from the archive has no key here
+     * any more, and the same key may belong to a newer order by now.
+     */
+    public static void retire(Transaction tx, OrderRef order, ByteString digest) {
+        ByteString name = nameOf(order.key(), digest);
+        KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
+        if (row != null && row.getStamp() == order.stamp()) {
+            Tables.CLIENT_KEYS.delete(tx, name);
+            KeyEpochs.add(tx, name, row);
+        }
+    }
+
+    /** Takes a key back from the current epoch, since its order is on the nodes. */
+    static void reinstate(Transaction tx, OrderRef order, OrderRow stored, ByteString name) {
+        KeyRow row = KeyEpochs.take(tx, name);
+        if (row != null) {
+            Tables.CLIENT_KEYS.put(tx, name, row.toBuilder().clearMayExpire().build());
+            // The version stays, since neither a reader nor the archive sees the digest.
+            Subject subject = tx.subject(order.key());
+            OrderState state = OrderLayout.latest(tx, subject, stored);
+            state.keyDigest = digestOf(name);
+            tx.set(OrderLayout.ORDERS, subject, state);
+        }
+    }
+
+    private static MessageDigest sha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError("every JDK has SHA-256", e);
+        }
+    }
+}

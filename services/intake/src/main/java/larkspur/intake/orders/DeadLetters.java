@@ -1,0 +1,195 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import larkspur.events.OrderRef;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Causes;
+import larkspur.intake.v1.DeadLetter;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.DeadLetterPage;
+import larkspur.intake.v1.LetterCounts;
+import larkspur.intake.v1.LetterRow;
+import larkspur.intake.v1.ListDeadLetters;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/**
+ * The operators' index of all that a shard's services have parked. The parked work itself stays with its service. A letter's
+ * key is its cause (step, reason) and then its order, so a filter reads only what it matches.
+ */
+public final class DeadLetters {
+    private static final int CAUSE_BYTES = 2;
+
+    private DeadLetters() {}
+
+    /** A dead letter as it is stored. */
+    public record Filed(ByteString key, LetterRow row) {
+        public OrderRef order() {
+            return new OrderRef(key.substring(CAUSE_BYTES));
+        }
+
+        DeadLetter view() {
+            return DeadLetter.newBuilder()
+                    .setService(service(key.byteAt(0)))
+                    .setReasonValue(key.byteAt(1))
+                    .setOrder(OrderName.newBuilder()
+                            .setCustomer(order().customer())
+                            .setId(order().id()))
+                    .setError(row.getError())
+                    .setParkedAt(row.getParkedAt())
+                    .build();
+        }
+    }
+
+    /** Files a letter, unless the order has one from that step already: a replay takes up all that a step has parked. */
+    static void file(StoredOrder order, OrderState state, Step step, Reason reason, String error, boolean forward) {
+        if (state.letters.stream().anyMatch(letter -> letter.getStep() == step)) {
+            state.letters = state.letters.stream()
+                    .map(letter ->
+                            letter.getStep() == step && forward ? letter(step, letter.getReason(), true) : letter)
+                    .toList();
+            return;
+        }
+        Transaction tx = order.tx();
+        Letter letter = letter(step, reason, forward);
+        state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList();
+        long number = lastNumber(tx) + 1;
+        Tables.LETTER_COUNTS.set(
+                tx,
+                Tables.LETTER_COUNTS.get(tx).toBuilder().setLastNumber(number).build());
+        Tables.DEAD_LETTERS.insert(
+                tx,
+                keyOf(order, letter),
+                LetterRow.newBuilder()
+                        .setError(error)
+                        .setParkedAt(tx.wallMillis())
+                        .setNumber(number)
+                        .build());
+        recount(tx, letter, 1);
+    }
+
+    static void removeAll(StoredOrder order, OrderState state) {
+        for (Letter letter : state.letters) {
+            Tables.DEAD_LETTERS.delete(order.tx(), keyOf(order, letter));
+            recount(order.tx(), letter, -1);
+        }
+        state.letters = List.of();
+    }
+
+    /** @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving */
+    static Letter letter(Step step, Reason reason, boolean forward) {
+        return Letter.newBuilder()
+                .setStep(step)
+                .setReason(reason)
+                .setForward(forward)
+                .build();
+    }
+
+    /** Up to {@code limit} matching letters whose keys are not below {@code from}. */
+    public static List<Filed> find(Transaction tx, DeadLetterFilter filter, ByteString from, int limit) {
+        List<Filed> found = new ArrayList<>();
+        for (int cause : matching(tx, filter).keySet()) {
+            if (found.size() < limit) {
+                Tables.DEAD_LETTERS.scan(
+                        tx,
+                        prefixOf(cause),
+                        from,
+                        (key, row) -> found.add(new Filed(key, row)) && found.size() < limit);
+            }
+        }
+        return found;
+    }
+
+    public static DeadLetterPage.Builder page(Transaction tx, ListDeadLetters request) {
+        DeadLetterPage.Builder page = DeadLetterPage.newBuilder();
+        if (request.hasOrder()) {
+            StoredOrder.find(tx, request.getOrder())
+                    .ifPresent(order ->
+                            of(order, request.getFilter()).forEach(letter -> page.addDeadLetters(letter.view())));
+            return page;
+        }
+        for (Filed letter : find(tx, request.getFilter(), request.getCursor(), request.getLimit() + 1)) {
+            if (page.getDeadLettersCount() < request.getLimit()) {
+                page.addDeadLetters(letter.view());
+            } else {
+                page.setNextCursor(letter.key());
+            }
+        }
+        return page;
+    }
+
+    public static List<Filed> of(StoredOrder order, DeadLetterFilter filter) {
+        return order.state().letters.stream()
+                .filter(letter -> matches(filter, causeOf(letter)))
+                .map(letter -> keyOf(order, letter))
+                .map(key -> new Filed(key, Tables.DEAD_LETTERS.getOrEmpty(order.tx(), key)))
+                .toList();
+    }
+
+    public static Causes.Builder causes(Transaction tx, DeadLetterFilter filter) {
+        Causes.Builder causes = Causes.newBuilder().setLastNumber(lastNumber(tx));
+        matching(tx, filter)
+                .forEach((cause, count) -> causes.addCauses(Causes.Cause.newBuilder()
+                        .setService(service(cause >> Byte.SIZE))
+                        .setReasonValue(cause & 0xFF)
+                        .setCount(count)));
+        return causes;
+    }
+
+    /** Every letter that is filed from now on has a higher number. */
+    public static long lastNumber(Transaction tx) {
+        return Tables.LETTER_COUNTS.get(tx).getLastNumber();
+    }
+
+    public static long count(Transaction tx, DeadLetterFilter filter) {
+        return matching(tx, filter).values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private static SortedMap<Integer, Long> matching(Transaction tx, DeadLetterFilter filter) {
+        SortedMap<Integer, Long> counts =
+                new TreeMap<>(Tables.LETTER_COUNTS.get(tx).getByCauseMap());
+        counts.entrySet().removeIf(count -> count.getValue() == 0 || !matches(filter, count.getKey()));
+        return counts;
+    }
+
+    private static boolean matches(DeadLetterFilter filter, int cause) {
+        return (filter.getService().isEmpty() || filter.getService().equals(service(cause >> Byte.SIZE)))
+                && (filter.getReason() == Reason.NO_REASON || filter.getReasonValue() == (cause & 0xFF));
+    }
+
+    private static void recount(Transaction tx, Letter letter, int delta) {
+        LetterCounts counts = Tables.LETTER_COUNTS.get(tx);
+        int cause = causeOf(letter);
+        Tables.LETTER_COUNTS.set(
+                tx,
+                counts.toBuilder()
+                        .putByCause(cause, counts.getByCauseOrDefault(cause, 0) + delta)
+                        .build());
+    }
+
+    private static String service(int step) {
+        return Steps.service(Step.forNumber(step));
+    }
+
+    private static int causeOf(Letter letter) {
+        return letter.getStepValue() << Byte.SIZE | letter.getReasonValue();
+    }
+
+    private static ByteString prefixOf(int cause) {
+        return Bytes.of(cause).substring(Long.BYTES - CAUSE_BYTES);
+    }
+
+    private static ByteString keyOf(StoredOrder order, Letter letter) {
+        return prefixOf(causeOf(letter)).concat(order.ref().key());
+    }
+}

@@ -1,0 +1,92 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderWork;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
+
+/** An operator's replay, cancellation or dismissal of one order. All are decided here, one at a time, so they can't race. */
+public final class Interventions {
+    private Interventions() {}
+
+    /** Returns why not, or nothing if it is done. */
+    public static Optional<Refusal> apply(Verb verb, StoredOrder order) {
+        if (!order.state().letters.isEmpty() && Reconciler.check(order)) {
+            return Optional.of(Refusal.NOT_RECONCILED);
+        }
+        return switch (verb) {
+            case REPLAY -> {
+                Replays.replay(order, true);
+                yield Optional.empty();
+            }
+            case CANCEL -> cancelStuck(order);
+            case DISMISS -> dismissRefused(order);
+            case STOP, UNRECOGNIZED -> throw new IllegalArgumentException(verb + " is nothing to do to an order");
+        };
+    }
+
+    /** Not a refused unbooking, since the release of the goods and the hold waits for that. */
+    private static Optional<Refusal> dismissRefused(StoredOrder order) {
+        List<OrderRow.Letter> letters = order.state().letters;
+        if (!order.state().isFinal()
+                || letters.isEmpty()
+                || letters.stream()
+                        .anyMatch(letter ->
+                                letter.getReason() != Reason.PROVIDER_REFUSED || letter.getStep() == Step.SHIPPING)) {
+            return Optional.of(Refusal.NOT_DISMISSIBLE);
+        }
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
+            state.dismissed = true;
+            if (state.hold == Hold.HELD && letters.stream().anyMatch(letter -> letter.getStep() == Step.PAYMENT)) {
+                state.hold = Hold.UNKNOWN;
+            }
+        });
+        letters.forEach(
+                letter -> order.publish(new Replayed(letter.getStep(), Replayed.Scope.DISMISS, OptionalLong.empty())));
+        return Optional.empty();
+    }
+
+    private static Optional<Refusal> cancelStuck(StoredOrder order) {
+        if (order.state().status != Status.STUCK) {
+            return Optional.of(Refusal.NOT_STUCK);
+        }
+        // A capture has been sent for it, so only a replay can bring the order up to date.
+        if (order.state().unverified) {
+            return Optional.of(Refusal.NOT_RECONCILED);
+        }
+        cancel(order);
+        return Optional.empty();
+    }
+
+    /** No step may be making a forward call for the order. */
+    static void cancel(StoredOrder order) {
+        callOff(order, state -> {
+            History.add(state, state.step, Outcome.CANCELLED, order.age());
+            state.status = Status.CANCELLED;
+            state.reason = Reason.NO_REASON;
+        });
+    }
+
+    /** Ends the order in the given way, and has every step undo its work. */
+    static void callOff(StoredOrder order, Consumer<OrderState> ending) {
+        OrderWork work = order.work();
+        order.tx().takeParked(order.ref().key());
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
+            ending.accept(state);
+        });
+        work.publish(new OrderCancelled());
+    }
+}

@@ -1,0 +1,73 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.function.BiPredicate;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.KeyEpoch;
+import larkspur.intake.v1.KeyRow;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The idempotency keys of archived orders. A key joins the current epoch, and a whole epoch is dropped at once, so a key lasts
+ * between one and two windows more. Epochs follow the store's elapsed time, which a stepped clock can't hurry.
+ */
+public final class KeyEpochs {
+
+    private KeyEpochs() {}
+
+    static @Nullable KeyRow find(Transaction tx, ByteString name) {
+        KeyRow row = Tables.EXPIRING_KEYS.get(tx, current(tx).concat(name));
+        return row != null || Tables.KEY_EPOCH.get(tx).getNumber() == 0
+                ? row
+                : Tables.EXPIRING_KEYS.get(tx, previous(tx).concat(name));
+    }
+
+    static void add(Transaction tx, ByteString name, KeyRow row) {
+        Tables.EXPIRING_KEYS.put(
+                tx, current(tx).concat(name), row.toBuilder().setMayExpire(true).build());
+    }
+
+    /** Removes a key from the current epoch, and returns it if it was there. */
+    static @Nullable KeyRow take(Transaction tx, ByteString name) {
+        ByteString key = current(tx).concat(name);
+        KeyRow row = Tables.EXPIRING_KEYS.get(tx, key);
+        Tables.EXPIRING_KEYS.delete(tx, key);
+        return row;
+    }
+
+    /** Visits the keys of the epoch that is dropped next, by name, until the visitor returns false. */
+    static void scanPrevious(Transaction tx, ByteString from, BiPredicate<ByteString, KeyRow> visitor) {
+        ByteString epoch = previous(tx);
+        Tables.EXPIRING_KEYS.scan(
+                tx, epoch, epoch.concat(from), (key, row) -> visitor.test(key.substring(epoch.size()), row));
+    }
+
+    /** Takes the check of the previous epoch a step further, or drops that epoch if it is checked and its time has come. */
+    public static void expire(Transaction tx, Duration window) {
+        KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
+        if (epoch.getNumber() > 0 && !epoch.getChecked()) {
+            Tables.KEY_EPOCH.set(tx, EpochCheck.advance(tx, epoch).build());
+        } else if (tx.elapsedMillis() - epoch.getBeganElapsedMillis() >= window.toMillis()) {
+            if (epoch.getNumber() > 0) {
+                Tables.EXPIRING_KEYS.deleteAll(tx, previous(tx));
+            }
+            Tables.KEY_EPOCH.set(
+                    tx,
+                    KeyEpoch.newBuilder()
+                            .setNumber(epoch.getNumber() + 1)
+                            .setBeganElapsedMillis(tx.elapsedMillis())
+                            .build());
+        }
+    }
+
+    private static ByteString current(Transaction tx) {
+        return Bytes.of(Tables.KEY_EPOCH.get(tx).getNumber());
+    }
+
+    private static ByteString previous(Transaction tx) {
+        return Bytes.of(Tables.KEY_EPOCH.get(tx).getNumber() - 1);
+    }
+}

@@ -1,0 +1,90 @@
+package larkspur.intake.orders;
+
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.FeedEvent.Kind;
+import larkspur.intake.v1.Hold;
+
+/**
+ * What the feed tells of a change to an order. It goes by the row and not by the news that changed it, because one service's
+ * news can overtake another's. A step's success is told as soon as a later step's news implies it, and the release of a hold only
+ * once the order has ended. So the events are always in the order of their causes.
+ */
+final class Milestones {
+    private Milestones() {}
+
+    static FeedEvent.Builder placed(Basket basket, long total) {
+        return event(Kind.ORDER_PLACED)
+                .setBasket(basket.toBuilder().clearShipTo())
+                .setTotal(total);
+    }
+
+    static List<FeedEvent.Builder> between(OrderState before, OrderState after) {
+        List<FeedEvent.Builder> events = new ArrayList<>(2);
+        if (!before.isFinal()) {
+            Step reached = reached(before, after);
+            if (passes(before, reached, Step.PAYMENT)) {
+                events.add(event(Kind.PAYMENT_AUTHORIZED));
+            }
+            if (passes(before, reached, Step.STOCK)) {
+                events.add(event(Kind.STOCK_RESERVED));
+            }
+            if (after.status != before.status) {
+                events.add(newStatus(after, reached));
+            }
+        }
+        if (after.charge != before.charge && after.charge == Charge.CHARGED) {
+            events.add(event(Kind.PAYMENT_CAPTURED));
+        }
+        if (after.charge != before.charge && after.charge == Charge.FAILED) {
+            events.add(event(Kind.PAYMENT_CAPTURE_FAILED));
+        }
+        if (isReleased(after) && !isReleased(before)) {
+            events.add(event(Kind.PAYMENT_RELEASED));
+        }
+        return events;
+    }
+
+    /** A final row no longer says at which step its order ended. */
+    private static Step reached(OrderState before, OrderState after) {
+        return switch (after.status) {
+            case CANCELLED -> before.step;
+            case REJECTED ->
+                switch (after.reason) {
+                    case UNDELIVERABLE -> Step.SHIPPING;
+                    case OUT_OF_STOCK -> Step.STOCK;
+                    default -> Step.PAYMENT;
+                };
+            case PENDING, STUCK, REPLAYING, CONFIRMED, UNRECOGNIZED -> after.step;
+        };
+    }
+
+    private static boolean passes(OrderState before, Step reached, Step step) {
+        return before.step.getNumber() <= step.getNumber() && step.getNumber() < reached.getNumber();
+    }
+
+    private static FeedEvent.Builder newStatus(OrderState order, Step step) {
+        return switch (order.status) {
+            case CONFIRMED -> event(Kind.ORDER_CONFIRMED).setTrackingNumber(order.trackingNumber);
+            case REJECTED -> event(Kind.ORDER_REJECTED).setStep(step).setReason(order.reason);
+            case STUCK -> event(Kind.ORDER_STUCK).setStep(step).setReason(order.reason);
+            case REPLAYING -> event(Kind.ORDER_REPLAYED).setStep(step);
+            case CANCELLED -> event(Kind.ORDER_CANCELLED).setStep(step);
+            case PENDING, UNRECOGNIZED -> throw new IllegalStateException("no order becomes " + order.status);
+        };
+    }
+
+    /** A declined order never had a hold. */
+    private static boolean isReleased(OrderState order) {
+        return order.isFinal() && order.hold == Hold.NONE && order.reason != Reason.PAYMENT_DECLINED;
+    }
+
+    private static FeedEvent.Builder event(Kind kind) {
+        return FeedEvent.newBuilder().setKind(kind);
+    }
+}

@@ -1,0 +1,213 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import larkspur.events.PackedBasket;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.Layout;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
+import larkspur.rules.Rows;
+import larkspur.rules.Subject;
+import larkspur.rules.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order's state as a record and as a row. The row is written when the order has finished or has to wait. Until then the table
+ * has an empty row for it, by which a list finds it.
+ */
+enum OrderLayout implements Layout<OrderState> {
+    ORDERS;
+
+    @Override
+    public OrderState copy(OrderState state) {
+        return state.clone();
+    }
+
+    @Override
+    public void write(OrderState order, RecordWriter record) {
+        record.number(order.status.getNumber())
+                .number(order.step.getNumber())
+                .number(order.reason.getNumber())
+                .number(order.hold.getNumber())
+                .number(order.charge.getNumber());
+        record.number(order.version)
+                .number(order.total)
+                .number(order.stampAheadMillis)
+                .number(order.holdExpiresAt)
+                .number(order.failingMillis)
+                .number(order.outageMillis)
+                .number(order.outageUnnoticedMillis)
+                .number(order.outageChanges)
+                .number(order.countedAt)
+                .number(order.nextAttemptAt)
+                .number(order.feedEvents)
+                .number(order.replays)
+                .number(order.resumedIn)
+                .number(order.incarnation);
+        record.flag(order.dismissed)
+                .flag(order.unverified)
+                .flag(order.reconciled)
+                .flag(order.parkedClean);
+        record.text(order.trackingNumber).bytes(order.keyDigest).number(order.history.length);
+        for (long entry : order.history) {
+            record.number(entry);
+        }
+        writeAll(order.letters, Letter::toByteString, record);
+        writeAll(order.afterRenewal, Letter::toByteString, record);
+        writeAll(order.eventsAfterRenewal, Function.identity(), record);
+    }
+
+    @Override
+    public OrderState read(RecordReader record) {
+        OrderState order = new OrderState();
+        order.status = Status.forNumber(record.count());
+        order.step = Step.forNumber(record.count());
+        order.reason = Reason.forNumber(record.count());
+        order.hold = Hold.forNumber(record.count());
+        order.charge = Charge.forNumber(record.count());
+        order.version = record.number();
+        order.total = record.number();
+        order.stampAheadMillis = record.number();
+        order.holdExpiresAt = record.number();
+        order.failingMillis = record.number();
+        order.outageMillis = record.number();
+        order.outageUnnoticedMillis = record.number();
+        order.outageChanges = record.number();
+        order.countedAt = record.number();
+        order.nextAttemptAt = record.number();
+        order.feedEvents = record.count();
+        order.replays = record.count();
+        order.resumedIn = record.count();
+        order.incarnation = record.count();
+        order.dismissed = record.flag();
+        order.unverified = record.flag();
+        order.reconciled = record.flag();
+        order.parkedClean = record.flag();
+        order.trackingNumber = record.text();
+        order.keyDigest = record.bytes();
+        order.history =
+                LongStream.generate(record::number).limit(record.number()).toArray();
+        order.letters = readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes));
+        order.afterRenewal = readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes));
+        order.eventsAfterRenewal = readAll(record, Function.identity());
+        return order;
+    }
+
+    @Override
+    public @Nullable OrderState load(Rows rows, Subject subject) {
+        OrderRow row = Tables.ORDERS.get(rows, subject.key());
+        return row == null ? null : stateIn(row, subject);
+    }
+
+    /** The state of an order whose row a scan has met. That row is empty or out of date while the order is in a slot. */
+    static OrderState latest(Transaction tx, Subject subject, OrderRow row) {
+        OrderState inSlot = tx.getIfInSlot(ORDERS, subject);
+        return inSlot != null ? inSlot : stateIn(row, subject);
+    }
+
+    static OrderState stateIn(OrderRow row, Subject subject) {
+        OrderRow.Open open = row.getOpen();
+        subject.learn(row.getBasket(), open.getTraceparent());
+        OrderState order = new OrderState();
+        order.version = row.getVersion();
+        order.status = row.getStatus();
+        order.step = row.getStep();
+        order.reason = row.getReason();
+        order.hold = row.getHold();
+        order.charge = row.getCharge();
+        order.trackingNumber = row.getTrackingNumber();
+        order.stampAheadMillis = row.getStampAheadMillis();
+        order.feedEvents = row.getFeedEvents();
+        order.replays = row.getReplays();
+        order.resumedIn = row.getResumedIn();
+        order.dismissed = row.getDismissed();
+        order.incarnation = row.getIncarnation();
+        order.unverified = row.getUnverified();
+        order.total = PackedBasket.total(row.getBasket());
+        order.history = new long[row.getHistoryCount()];
+        Arrays.setAll(order.history, row::getHistory);
+        order.letters = row.getLettersList();
+        order.keyDigest = row.hasOpen() ? ClientKeys.digestOf(open.getKey()) : row.getKeyDigest();
+        order.holdExpiresAt = row.hasOpen() ? open.getHoldExpiresAt() : row.getOwedHoldExpiresAt();
+        order.failingMillis = open.getFailingMillis();
+        order.outageMillis = open.getOutageMillis();
+        order.outageUnnoticedMillis = open.getOutageUnnoticedMillis();
+        order.outageChanges = open.getOutageChanges();
+        order.countedAt = open.getCountedAt();
+        order.nextAttemptAt = open.getNextAttemptAt();
+        order.reconciled = open.getReconciled();
+        order.parkedClean = open.getParkedClean();
+        order.afterRenewal = open.getAfterRenewalList();
+        order.eventsAfterRenewal = open.getEventsAfterRenewalList();
+        return order;
+    }
+
+    @Override
+    public void store(Rows rows, Subject subject, @Nullable OrderState state, boolean loaded) {
+        OrderState order = Objects.requireNonNull(state, "an order leaves only for the archive, and never from a slot");
+        OrderRow.Builder row = OrderRow.newBuilder()
+                .setBasket(subject.body())
+                .setVersion(order.version)
+                .setStatus(order.status)
+                .setStep(order.step)
+                .setReason(order.reason)
+                .setHold(order.hold)
+                .setCharge(order.charge)
+                .setTrackingNumber(order.trackingNumber)
+                .setStampAheadMillis(order.stampAheadMillis)
+                .setFeedEvents(order.feedEvents)
+                .setReplays(order.replays)
+                .setResumedIn(order.resumedIn)
+                .setDismissed(order.dismissed)
+                .setIncarnation(order.incarnation)
+                .setUnverified(order.unverified);
+        for (long entry : order.history) {
+            row.addHistory(entry);
+        }
+        order.letters.forEach(row::addLetters);
+        if (order.isFinal()) {
+            row.setKeyDigest(order.keyDigest).setOwedHoldExpiresAt(order.holdExpiresAt);
+        } else {
+            row.setOpen(OrderRow.Open.newBuilder()
+                    .setKey(ClientKeys.nameOf(subject.key(), order.keyDigest))
+                    .setTraceparent(subject.traceparent())
+                    .setHoldExpiresAt(order.holdExpiresAt)
+                    .setFailingMillis(order.failingMillis)
+                    .setOutageMillis(order.outageMillis)
+                    .setOutageUnnoticedMillis(order.outageUnnoticedMillis)
+                    .setOutageChanges(order.outageChanges)
+                    .setCountedAt(order.countedAt)
+                    .setNextAttemptAt(order.nextAttemptAt)
+                    .setReconciled(order.reconciled)
+                    .setParkedClean(order.parkedClean)
+                    .addAllAfterRenewal(order.afterRenewal)
+                    .addAllEventsAfterRenewal(order.eventsAfterRenewal));
+        }
+        Tables.ORDERS.put(rows, subject.key(), row.build());
+    }
+
+    private static <T> void writeAll(List<T> items, Function<T, ByteString> encode, RecordWriter record) {
+        record.number(items.size());
+        for (int index = 0; index < items.size(); index++) {
+            record.bytes(encode.apply(items.get(index)));
+        }
+    }
+
+    private static <T> List<T> readAll(RecordReader record, Function<ByteString, T> decode) {
+        return Stream.generate(record::bytes).limit(record.number()).map(decode).toList();
+    }
+}

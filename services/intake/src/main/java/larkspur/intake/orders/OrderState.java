@@ -1,0 +1,153 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.backlog.Backlogs.Tally;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+
+/**
+ * All that intake knows of an order, but for its name and basket. Arrays and lists are replaced and never changed, so a shallow
+ * copy is a whole one. Times are milliseconds since 1970, with 0 for none.
+ */
+final class OrderState implements Cloneable {
+    long version;
+    Status status = Status.PENDING;
+    Step step = Step.PAYMENT;
+    Reason reason = Reason.NO_REASON;
+    Hold hold = Hold.UNKNOWN;
+    Charge charge = Charge.UNCHARGED;
+    String trackingNumber = "";
+
+    /** The sum of the basket's lines. */
+    long total;
+
+    /** See {@link History}. */
+    long[] history = History.EMPTY;
+
+    /** Names its idempotency key within its bucket. */
+    ByteString keyDigest = ByteString.EMPTY;
+
+    /** How far its stamp was ahead of the time of day, which it is only after the clock has been set back. */
+    long stampAheadMillis;
+
+    /** How many events it has had in the feed. An order that was accepted while the feed was off never has any. */
+    int feedEvents;
+
+    /** Once it is final, only for as long as it waits for its capture or void. */
+    long holdExpiresAt;
+
+    int replays;
+
+    /** The last replay that set a step moving again. News of trouble from before it is stale. */
+    int resumedIn;
+
+    List<Letter> letters = List.of();
+
+    /** An operator has given up what was still owed on it. */
+    boolean dismissed;
+
+    /** Until it is finished: the store's incarnation in which it was last known not to be behind the providers. */
+    int incarnation;
+
+    /** Readers have been told that its hold and its charge are unknown. */
+    boolean unverified;
+
+    // The rest matters only until it is final.
+
+    /** The time spent failing in this step and replay, as of the readings of the outage clock that follow. */
+    long failingMillis;
+
+    long outageMillis;
+    long outageUnnoticedMillis;
+    long outageChanges;
+
+    /** The time at which {@link #failingMillis} was true. */
+    long countedAt;
+
+    long nextAttemptAt;
+
+    /** What a replay takes up once the hold has been renewed: the steps' parked work, and intake's own parked envelopes. */
+    List<Letter> afterRenewal = List.of();
+
+    List<ByteString> eventsAfterRenewal = List.of();
+
+    /** The providers had done something for it that a cold start may have made the steps forget. */
+    boolean reconciled;
+
+    /** The step at which it was last parked had no call that may have taken effect. */
+    boolean parkedClean;
+
+    boolean isFinal() {
+        return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
+    }
+
+    boolean isMoving() {
+        return status == Status.PENDING || status == Status.REPLAYING;
+    }
+
+    boolean isRenewing() {
+        return !afterRenewal.isEmpty();
+    }
+
+    /** Whether it shows a hold that no capture has taken. */
+    boolean hasHoldThatMayLapse() {
+        return hold == Hold.HELD && charge != Charge.CHARGED;
+    }
+
+    /** It is final, nothing is owed on it, and no operator is needed. */
+    boolean isFinished() {
+        return tally() == Tally.FINISHED && letters.isEmpty() && holdExpiresAt == 0;
+    }
+
+    Tally tally() {
+        return switch (status) {
+            case PENDING -> Tally.PENDING;
+            case REPLAYING -> Tally.REPLAYING;
+            case STUCK ->
+                switch (step) {
+                    case PAYMENT -> Tally.STUCK_AT_PAYMENT;
+                    case STOCK -> Tally.STUCK_AT_STOCK;
+                    case SHIPPING, DONE, UNRECOGNIZED -> Tally.STUCK_AT_SHIPPING;
+                };
+            case CONFIRMED -> finishing(charge == Charge.CHARGING);
+            case REJECTED, CANCELLED, UNRECOGNIZED -> finishing(hold != Hold.NONE);
+        };
+    }
+
+    /** What waits for an operator, or was dismissed by one, is not on its way. */
+    private Tally finishing(boolean owed) {
+        return owed && letters.isEmpty() && !dismissed ? Tally.FINISHING : Tally.FINISHED;
+    }
+
+    /** Drops what only an open order has. */
+    void close() {
+        step = Step.DONE;
+        failingMillis = 0;
+        outageMillis = 0;
+        outageUnnoticedMillis = 0;
+        outageChanges = 0;
+        countedAt = 0;
+        nextAttemptAt = 0;
+        afterRenewal = List.of();
+        eventsAfterRenewal = List.of();
+        reconciled = false;
+        parkedClean = false;
+        if (!hasHoldThatMayLapse()) {
+            holdExpiresAt = 0;
+        }
+    }
+
+    @Override
+    public OrderState clone() {
+        try {
+            return (OrderState) super.clone();
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package larkspur.intake.orders;
+
+import larkspur.events.Holds;
+import larkspur.events.v1.Reason;
+import larkspur.intake.v1.Hold;
+import larkspur.rules.Transaction;
+
+/**
+ * What an order must say because time has passed and no news has come. It is written when somebody first looks, so it costs
+ * other orders nothing, and no later reader sees it undone, whatever that node's clock says.
+ */
+final class Overdue {
+    /** A step that is this quiet may have no majority, and then can't report why it is held up. So no provider is blamed. */
+    private static final long LONGEST_SILENCE_MILLIS = 10_000;
+
+    private Overdue() {}
+
+    static void note(StoredOrder order) {
+        OrderState state = order.state();
+        Transaction tx = order.tx();
+        // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
+        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, tx.wallMillis())) {
+            order.change(next -> next.hold = Hold.UNKNOWN);
+        }
+        // After the clock has been set back, the wait is of unknown length.
+        if (state.isMoving()
+                && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS
+                && Attempts.settled(tx, order.subject().key(), order.state()).reason == Reason.NO_REASON) {
+            order.change(next -> next.reason = Reason.DELAYED);
+        }
+    }
+}

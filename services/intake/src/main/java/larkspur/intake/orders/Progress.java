@@ -1,0 +1,272 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import larkspur.events.Events;
+import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.FoundCalledOff;
+import larkspur.events.OrderEvent.HoldReleased;
+import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.OutOfStock;
+import larkspur.events.OrderEvent.OutageTicked;
+import larkspur.events.OrderEvent.PaymentAuthorized;
+import larkspur.events.OrderEvent.PaymentCaptured;
+import larkspur.events.OrderEvent.PaymentDeclined;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderEvent.StockReserved;
+import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.Reactions;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Message;
+import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Envelope;
+
+/**
+ * How the steps' news moves an order's status.
+ *
+ * <pre>
+ * pending ──▶ confirmed | rejected
+ *    │              ▲
+ *    ▼              │
+ *  stuck ◀──▶ replaying
+ *    └──▶ cancelled
+ * </pre>
+ *
+ * One step's news comes in order, but a later step's may overtake it. So the step only ever rises, a final status never
+ * changes, and only payment's own news sets {@code hold} and {@code charge}.
+ */
+public final class Progress {
+    /** An order can't end, or read stuck, without these. */
+    private static final Set<Integer> DECISIVE = Events.typesOf(List.of(
+            PaymentDeclined.class,
+            OutOfStock.class,
+            Undeliverable.class,
+            ShipmentBooked.class,
+            StepParked.class,
+            HoldRenewed.class,
+            FoundCalledOff.class));
+
+    private final Reactions reactions = new Reactions();
+
+    public Progress() {
+        on(PaymentAuthorized.class, Progress::authorized);
+        on(StockReserved.class, (order, _) -> reserved(order));
+        reactions.on(ShipmentBooked.class, Bookings::booked);
+        on(PaymentCaptured.class, (order, _) -> captured(order));
+        on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
+        on(FoundCalledOff.class, (order, found) -> calledOff(order, found.declined()));
+        on(PaymentDeclined.class, (order, _) -> declined(order));
+        on(OutOfStock.class, (order, _) -> reject(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
+        on(
+                Undeliverable.class,
+                (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
+        onFresh(StepDelayed.class, Progress::delayed);
+        onFresh(StepParked.class, Progress::parked);
+        on(FollowUpParked.class, Progress::followUpParked);
+        onFresh(HoldReleased.class, (order, _) -> holdReleased(order));
+        reactions.on(OutageTicked.class, (work, tick) -> Attempts.tick(work.tx(), tick));
+    }
+
+    public Reactions reactions() {
+        return reactions;
+    }
+
+    /** Intake itself could not handle an event. */
+    public static void parkedHere(Transaction tx, Message event, String error) {
+        StoredOrder order = StoredOrder.get(tx, event.subject());
+        order.change(state -> {
+            DeadLetters.file(order, state, Step.DONE, Reason.PROCESSING_ERROR, error, false);
+            if (DECISIVE.contains(event.type()) && !isStale(order, event.replay())) {
+                stick(order, state, Reason.PROCESSING_ERROR);
+            }
+        });
+        Reconciler.checkUntilAnswered(order);
+    }
+
+    /** The dead letter that an event would file, if it can be read. */
+    static Optional<Letter> letterIn(StoredOrder order, Envelope envelope) {
+        try {
+            return switch (Events.open(new Message(order.subject(), envelope))) {
+                case StepParked parked
+                when !isStale(order, envelope.getReplay()) ->
+                    Optional.of(DeadLetters.letter(parked.step(), parked.reason(), true));
+                case FollowUpParked parked -> Optional.of(DeadLetters.letter(parked.step(), parked.reason(), false));
+                default -> Optional.empty();
+            };
+        } catch (UnreadableException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** The providers show that the order has ended. */
+    static void calledOff(StoredOrder order, boolean renewalDeclined) {
+        if (order.state().isFinal()) {
+            return;
+        }
+        order.change(state -> state.reconciled = true);
+        if (renewalDeclined) {
+            renewalDeclined(order);
+        } else {
+            Interventions.cancel(order);
+        }
+    }
+
+    private <E extends OrderEvent> void on(Class<E> type, BiConsumer<StoredOrder, E> handler) {
+        reactions.on(type, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.subject()), event));
+    }
+
+    /** For news that a replay makes stale. A reversal from before one, say, tells nothing of the call that the replay makes. */
+    private <E extends OrderEvent> void onFresh(Class<E> type, BiConsumer<StoredOrder, E> handler) {
+        reactions.on(type, (work, event) -> {
+            StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+            if (!isStale(order, work.replay())) {
+                handler.accept(order, event);
+            }
+        });
+    }
+
+    private static boolean isStale(StoredOrder order, int replay) {
+        return replay < order.state().resumedIn;
+    }
+
+    private static void authorized(StoredOrder order, PaymentAuthorized authorized) {
+        order.change(state -> {
+            History.stepEnded(state, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
+            if (state.hold == Hold.UNKNOWN) {
+                state.hold = Hold.HELD;
+            }
+            // An expiry that is known already came from a renewal or a look-up, and is newer.
+            if (state.holdExpiresAt == 0) {
+                state.holdExpiresAt = authorized.holdExpiresAt();
+            }
+            reach(order, state, Step.STOCK);
+        });
+    }
+
+    private static void reserved(StoredOrder order) {
+        order.change(state -> {
+            History.stepEnded(state, Step.STOCK, Outcome.RESERVED, order.age());
+            reach(order, state, Step.SHIPPING);
+        });
+    }
+
+    private static void captured(StoredOrder order) {
+        order.change(state -> {
+            History.add(state, Step.PAYMENT, Outcome.CAPTURED, order.age());
+            state.charge = Charge.CHARGED;
+            state.hold = Hold.HELD;
+        });
+    }
+
+    private static void declined(StoredOrder order) {
+        if (order.state().isRenewing()) {
+            renewalDeclined(order);
+        } else {
+            reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED);
+        }
+    }
+
+    /** Unlike a first decline, this one leaves goods to be released and perhaps a booking to be undone. */
+    private static void renewalDeclined(StoredOrder order) {
+        Interventions.callOff(order, state -> {
+            History.add(state, Step.PAYMENT, Outcome.DECLINED, order.age());
+            state.status = Status.REJECTED;
+            state.reason = Reason.PAYMENT_DECLINED;
+            state.hold = Hold.NONE;
+        });
+    }
+
+    private static void reject(StoredOrder order, Step step, Outcome outcome, Reason reason) {
+        if (order.state().isFinal()) {
+            return;
+        }
+        order.change(state -> {
+            History.stepEnded(state, step, outcome, order.age());
+            state.status = Status.REJECTED;
+            state.reason = reason;
+            if (step == Step.PAYMENT) {
+                state.hold = Hold.NONE;
+            }
+        });
+    }
+
+    private static void holdReleased(StoredOrder order) {
+        if (order.state().hold != Hold.NONE) {
+            order.change(state -> {
+                History.add(state, Step.PAYMENT, Outcome.HOLD_RELEASED, order.age());
+                state.hold = Hold.NONE;
+            });
+        }
+    }
+
+    private static void delayed(StoredOrder order, StepDelayed delay) {
+        if (order.state().isMoving()
+                && delay.step().getNumber() >= order.state().step.getNumber()) {
+            order.change(state -> {
+                reach(order, state, delay.step());
+                Attempts.delay(order.tx(), state, delay);
+            });
+        }
+    }
+
+    private static void parked(StoredOrder order, StepParked parked) {
+        order.change(state -> {
+            DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), true);
+            reach(order, state, parked.step());
+            stick(order, state, parked.reason());
+            state.parkedClean = parked.clean();
+            if (parked.step() == Step.PAYMENT && parked.clean()) {
+                state.hold = Hold.NONE;
+            }
+        });
+        Reconciler.checkUntilAnswered(order);
+    }
+
+    private static void followUpParked(StoredOrder order, FollowUpParked parked) {
+        order.change(state -> {
+            DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), false);
+            if (parked.step() == Step.PAYMENT
+                    && parked.reason() == Reason.PROVIDER_REFUSED
+                    && state.charge == Charge.CHARGING) {
+                History.add(state, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
+                state.charge = Charge.FAILED;
+                // The usual cause is that the hold has expired.
+                state.hold = Hold.UNKNOWN;
+            }
+        });
+        Reconciler.checkUntilAnswered(order);
+    }
+
+    static void reach(StoredOrder order, OrderState state, Step step) {
+        if (step.getNumber() > state.step.getNumber()) {
+            Reason stuckFor = state.reason;
+            state.step = step;
+            Attempts.restart(order.tx(), state);
+            if (state.status == Status.STUCK) {
+                state.reason = stuckFor;
+            }
+        }
+    }
+
+    static void stick(StoredOrder order, OrderState state, Reason reason) {
+        if (state.isMoving()) {
+            History.add(state, state.step, Outcome.STUCK, order.age());
+            state.status = Status.STUCK;
+            state.reason = reason;
+            state.nextAttemptAt = 0;
+            state.parkedClean = false;
+        }
+    }
+}

@@ -1,0 +1,191 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import larkspur.events.Holds;
+import larkspur.events.Ledger;
+import larkspur.events.Ledger.Effect;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.ReconcileSweep;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.Message;
+import larkspur.rules.Transaction;
+
+/**
+ * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
+ * as unknown, and takes no operator's command, until the providers have been asked about it.
+ *
+ * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
+ * somebody reads it. One that waits for an operator is looked up anyway, as it may have been replayed or cancelled since the copy.
+ */
+public final class Reconciler {
+
+    /** With ten steps a second, a shard does about as many look-ups as it has calls in a sale. */
+    private static final int LETTERS_AT_A_TIME = 128;
+
+    private Reconciler() {}
+
+    /** Returns whether the order is behind, in which case it now says so and is being looked up. */
+    public static boolean check(StoredOrder order) {
+        if (!isBehind(order)) {
+            return false;
+        }
+        if (!order.state().unverified) {
+            order.change(state -> state.unverified = true);
+        }
+        // A final order that needs no operator waits only for its capture or void, whose answer settles all.
+        if (!order.state().isFinal() || !order.state().letters.isEmpty()) {
+            order.tx().lookUp(order.subject(), order.state().version);
+        }
+        return true;
+    }
+
+    /**
+     * Old news may have been overtaken, as when intake failed on it after the copy and the order was cancelled. So it puts its order
+     * behind again, even if that has been looked up since the restore.
+     */
+    public static void heed(Transaction tx, Message event) {
+        if (event.isOld() && !event.subject().key().isEmpty()) {
+            doubt(StoredOrder.get(tx, event.subject()));
+        }
+    }
+
+    /** Has the order looked up again before it claims anything, or takes a command. */
+    static void doubt(StoredOrder order) {
+        if (!isBehind(order) && !order.state().isFinished()) {
+            order.change(state -> state.incarnation = 0);
+            checkUntilAnswered(order);
+        }
+    }
+
+    /** For an order that may have just got a dead letter. A look-up may be lost, and the sweep asks again. */
+    static void checkUntilAnswered(StoredOrder order) {
+        if (check(order) && !order.state().letters.isEmpty()) {
+            Tables.RECONCILE_SWEEP.set(
+                    order.tx(),
+                    Tables.RECONCILE_SWEEP.get(order.tx()).toBuilder()
+                            .setAgain(true)
+                            .build());
+        }
+    }
+
+    static Hold shownHold(OrderState state) {
+        return state.unverified && !(state.isFinal() && state.hold == Hold.NONE) ? Hold.UNKNOWN : state.hold;
+    }
+
+    static Charge shownCharge(OrderState state) {
+        return state.unverified && (!state.isFinal() || state.charge == Charge.FAILED)
+                ? Charge.CHARGE_UNKNOWN
+                : state.charge;
+    }
+
+    /** Takes the look-ups of orders with dead letters a little further. */
+    public static void sweep(Transaction tx) {
+        ReconcileSweep sweep = Tables.RECONCILE_SWEEP.get(tx);
+        if (sweep.getIncarnation() != tx.incarnation() || (sweep.getDone() && sweep.getAgain())) {
+            sweep = ReconcileSweep.newBuilder().setIncarnation(tx.incarnation()).build();
+        }
+        if (sweep.getDone()) {
+            return;
+        }
+        ReconcileSweep.Builder next = sweep.toBuilder();
+        List<DeadLetters.Filed> letters =
+                DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), sweep.getCursor(), LETTERS_AT_A_TIME);
+        // A look-up may be lost, so the cursor passes only orders that have had their answer.
+        boolean passing = true;
+        for (DeadLetters.Filed letter : letters) {
+            passing &= !check(StoredOrder.get(tx, letter.order()));
+            if (passing) {
+                next.setCursor(Bytes.next(letter.key()));
+            }
+        }
+        next.setDone(passing && letters.size() < LETTERS_AT_A_TIME);
+        if (!next.build().equals(Tables.RECONCILE_SWEEP.get(tx))) {
+            Tables.RECONCILE_SWEEP.set(tx, next.build());
+        }
+    }
+
+    /** Takes the providers' answer to a look-up that was asked for when the order had the given version. */
+    public static void lookedUp(StoredOrder order, long version, Ledger ledger) {
+        // If the order has changed meanwhile, the verdicts may be older than its state.
+        if (!isBehind(order) || order.state().version != version) {
+            check(order);
+            return;
+        }
+        boolean stuck = order.state().status == Status.STUCK;
+        boolean voidIsNews = order.state().step != Step.PAYMENT
+                && !order.state().isRenewing()
+                && order.state().holdExpiresAt != Holds.GONE
+                && ledger.undone(Effect.HOLD).isPresent();
+        boolean replayed = order.state().isFinal()
+                ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
+                : stuck && hasMovedOn(order, ledger);
+        order.change(state -> {
+            // Only a confirmed order may say what became of its capture, and this one is not confirmed here yet.
+            state.unverified = !state.isFinal() && ledger.wasConfirmed();
+            state.incarnation = order.tx().incarnation();
+            state.reconciled |= !ledger.verdicts().isEmpty();
+            if (!state.isFinal() && state.step != Step.PAYMENT) {
+                // The hold of an order that has been called off is as good as voided.
+                state.holdExpiresAt = ledger.isCalledOff() ? Holds.GONE : ledger.holdExpiresAt();
+            } else if (state.isFinal() && ledger.undone(Effect.HOLD).isPresent()) {
+                state.holdExpiresAt = Holds.GONE;
+            }
+        });
+        if (stuck && ledger.isCalledOff()) {
+            Progress.calledOff(order, ledger.isRenewalDeclined());
+        } else if (replayed) {
+            Replays.replay(order, false);
+        } else if (stuck && voidIsNews) {
+            warnOfVoid(order);
+        }
+    }
+
+    static boolean isBehind(StoredOrder order) {
+        return order.state().incarnation != order.tx().incarnation()
+                && !order.state().isFinished();
+    }
+
+    /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
+    private static boolean hasMovedOn(StoredOrder order, Ledger ledger) {
+        if (ledger.capture().isPresent()) {
+            return true;
+        }
+
+        return switch (order.state().step) {
+            case PAYMENT ->
+                ledger.outcome(Effect.RESERVATION).isPresent()
+                        || (order.state().hold == Hold.NONE
+                                && (ledger.hasUnreversedHold()
+                                        || !Holds.hasExpired(
+                                                ledger.holdExpiresAt(),
+                                                order.tx().wallMillis())));
+            case STOCK ->
+                ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(order, ledger, Effect.RESERVATION);
+            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(order, ledger, Effect.BOOKING);
+        };
+    }
+
+    private static boolean wasCalledSince(StoredOrder order, Ledger ledger, Effect effect) {
+        return order.state().parkedClean
+                ? ledger.outcome(effect).isPresent()
+                : ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect);
+    }
+
+    /** Its dead letter must not go on blaming an outage, which would have it replayed with all the others. */
+    private static void warnOfVoid(StoredOrder order) {
+        List<OrderRow.Letter> letters = order.state().letters;
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
+            letters.forEach(letter -> DeadLetters.file(
+                    order, state, letter.getStep(), Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED, letter.getForward()));
+            state.reason = Reason.PROCESSING_ERROR;
+        });
+    }
+}

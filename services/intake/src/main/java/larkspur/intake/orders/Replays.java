@@ -1,0 +1,133 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import larkspur.events.Events;
+import larkspur.events.Holds;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderEvent.Replayed.Scope;
+import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.v1.Envelope;
+
+/**
+ * Takes up all that an order has parked. If it would go on to reserve, book or confirm on a hold that is running out, payment
+ * first renews that, and the rest of the replay waits in the order's state.
+ */
+final class Replays {
+    private Replays() {}
+
+    /** @param mayRenew false if the replay only retraces one that the providers have already seen */
+    static void replay(StoredOrder order, boolean mayRenew) {
+        if (order.state().letters.isEmpty()) {
+            return;
+        }
+        boolean stuck = order.state().status == Status.STUCK;
+        Map<Step, Letter> letters = new EnumMap<>(Step.class);
+        order.state().letters.forEach(letter -> letters.put(letter.getStep(), letter));
+        List<Envelope> own = new ArrayList<>();
+        if (letters.remove(Step.DONE) != null) {
+            for (Envelope event : order.tx().takeParked(order.subject().key())) {
+                // Handed to intake again, news that a step has parked would only call for a second replay.
+                Progress.letterIn(order, event)
+                        .ifPresentOrElse(
+                                letter -> letters.merge(
+                                        letter.getStep(), letter, (filed, _) -> filed.getForward() ? filed : letter),
+                                () -> own.add(event));
+            }
+        }
+        boolean renew = stuck && mayRenew && !order.state().isRenewing() && needsRenewal(order, letters.values(), own);
+        order.change(state -> {
+            DeadLetters.removeAll(order, state);
+            History.add(state, state.step, Outcome.REPLAYED, order.age());
+            state.dismissed = false;
+            if (stuck) {
+                state.status = Status.REPLAYING;
+                state.replays++;
+                Attempts.restart(order.tx(), state);
+            }
+            if (renew) {
+                letters.put(Step.PAYMENT, DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true));
+                state.afterRenewal = List.copyOf(letters.values());
+                state.eventsAfterRenewal =
+                        own.stream().map(Envelope::toByteString).toList();
+                letters.keySet().retainAll(Set.of(Step.PAYMENT));
+                own.clear();
+            }
+            letters.values().forEach(letter -> showAhead(state, letter.getStep(), stuck && letter.getForward()));
+        });
+        own.forEach(order.tx()::redeliver);
+        letters.values().forEach(letter -> announce(order, letter.getStep(), stuck && letter.getForward(), false));
+    }
+
+    static void renewed(StoredOrder order, long holdExpiresAt) {
+        if (order.state().isFinal()) {
+            return;
+        }
+        List<Letter> letters = order.state().afterRenewal;
+        List<ByteString> own = order.state().eventsAfterRenewal;
+        order.change(state -> {
+            state.hold = Hold.HELD;
+            state.holdExpiresAt = holdExpiresAt;
+            state.resumedIn = state.replays;
+            state.reason = Reason.NO_REASON;
+            state.afterRenewal = List.of();
+            state.eventsAfterRenewal = List.of();
+        });
+        own.forEach(event -> order.tx().redeliver(Bytes.decode(Envelope.parser(), event)));
+        for (Letter letter : letters) {
+            if (letter.getStep() != Step.PAYMENT) {
+                announce(order, letter.getStep(), letter.getForward(), true);
+            }
+        }
+    }
+
+    private static boolean needsRenewal(StoredOrder order, Collection<Letter> letters, List<Envelope> own) {
+        List<Letter> onHold = letters.stream()
+                .filter(letter -> letter.getForward() && letter.getStep() != Step.PAYMENT)
+                .toList();
+        if (onHold.isEmpty()
+                && own.stream().noneMatch(event -> event.getType() == Events.typeOf(ShipmentBooked.class))) {
+            return false;
+        }
+        // A step's news may have overtaken payment's, which names the expiry.
+        return onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED)
+                || Holds.needsRenewal(order.state().holdExpiresAt, order.tx().wallMillis());
+    }
+
+    private static void announce(StoredOrder order, Step step, boolean resume, boolean renewed) {
+        OrderState state = order.state();
+        Scope resuming = step == Step.PAYMENT && state.isRenewing() ? Scope.RENEW_HOLD : Scope.RESUME;
+        boolean knowsExpiry = step != Step.PAYMENT && (renewed || state.holdExpiresAt != 0);
+        order.publish(new Replayed(
+                step,
+                resume ? resuming : Scope.FOLLOW_UPS,
+                knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
+    }
+
+    /** What the replay may send to a provider shows before it can be sent. */
+    private static void showAhead(OrderState state, Step step, boolean resumes) {
+        if (resumes) {
+            state.resumedIn = state.replays;
+        }
+        if (step == Step.PAYMENT && resumes) {
+            state.hold = Hold.UNKNOWN;
+        }
+        if (step == Step.PAYMENT && state.charge == Charge.FAILED) {
+            state.charge = Charge.CHARGING;
+        }
+    }
+}

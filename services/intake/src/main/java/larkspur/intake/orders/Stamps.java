@@ -1,0 +1,20 @@
+package larkspur.intake.orders;
+
+import java.util.random.RandomGenerator;
+
+/** Orders' stamps: the time of acceptance above some random bits. They rise in a shard whatever its leaders' clocks do. */
+final class Stamps {
+    private static final int FINE_BITS = 21;
+    /** The random step keeps two clusters that share a provider from making the same ids. */
+    private static final int LONGEST_STEP = 1 << 12;
+
+    private Stamps() {}
+
+    static long next(long last, long wallMillis, RandomGenerator random) {
+        return Math.max(last + 1, wallMillis << FINE_BITS) + random.nextInt(LONGEST_STEP);
+    }
+
+    static long millis(long stamp) {
+        return stamp >>> FINE_BITS;
+    }
+}

@@ -1,0 +1,234 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.events.OrderEvent;
+import larkspur.events.OrderRef;
+import larkspur.events.OrderWork;
+import larkspur.events.PackedBasket;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Copy;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.rules.Bytes;
+import larkspur.rules.Layout;
+import larkspur.rules.Subject;
+import larkspur.rules.Transaction;
+
+/** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
+public final class StoredOrder {
+    private final Transaction tx;
+    private final Subject subject;
+    private OrderState state;
+
+    /** Whether the state has been given to the transaction, and so must be copied before another change. */
+    private boolean written;
+
+    private StoredOrder(Transaction tx, Subject subject, OrderState state) {
+        this.tx = tx;
+        this.subject = subject;
+        this.state = state;
+    }
+
+    public static Layout<?> layout() {
+        return OrderLayout.ORDERS;
+    }
+
+    static StoredOrder create(Transaction tx, OrderRef ref, PlaceOrder request, ByteString keyDigest, boolean fed) {
+        Subject subject = tx.newSubject(ref.key());
+        subject.learn(request.getBasket().toByteString(), request.getTraceparent());
+        OrderState state = new OrderState();
+        state.version = 1;
+        state.total = PackedBasket.total(subject.body());
+        state.keyDigest = keyDigest;
+        state.incarnation = tx.incarnation();
+        state.stampAheadMillis = Stamps.millis(ref.stamp()) - tx.wallMillis();
+        Attempts.restart(tx, state);
+        StoredOrder order = new StoredOrder(tx, subject, state);
+        if (fed) {
+            order.announce(Milestones.placed(request.getBasket(), state.total));
+        }
+        Tables.ORDERS.insert(tx, ref.key(), OrderRow.getDefaultInstance());
+        order.write();
+        return order;
+    }
+
+    static StoredOrder get(Transaction tx, Subject subject) {
+        return find(tx, subject)
+                .orElseThrow(() -> new IllegalStateException("no order " + new OrderRef(subject.key()).id()));
+    }
+
+    public static StoredOrder get(Transaction tx, OrderRef ref) {
+        return get(tx, tx.subject(ref.key()));
+    }
+
+    public static Optional<StoredOrder> find(Transaction tx, OrderName name) {
+        return OrderRef.parse(name.getCustomer(), name.getId()).flatMap(ref -> find(tx, ref));
+    }
+
+    static Optional<StoredOrder> find(Transaction tx, OrderRef ref) {
+        return find(tx, tx.subject(ref.key()));
+    }
+
+    public static Optional<StoredOrder> find(Transaction tx, Subject subject) {
+        OrderState state = tx.get(OrderLayout.ORDERS, subject);
+        return state == null ? Optional.empty() : Optional.of(new StoredOrder(tx, subject, state));
+    }
+
+    /** Those that the page takes, and the one beyond it. */
+    static List<StoredOrder> newest(Transaction tx, String customer, ByteString from, PageRoom room) {
+        List<StoredOrder> orders = new ArrayList<>();
+        Tables.ORDERS.scan(tx, OrderRef.prefixOf(customer), from, (key, row) -> {
+            Subject subject = tx.subject(key);
+            orders.add(new StoredOrder(tx, subject, OrderLayout.latest(tx, subject, row)));
+            return room.takes(subject.body());
+        });
+        return orders;
+    }
+
+    Transaction tx() {
+        return tx;
+    }
+
+    Subject subject() {
+        return subject;
+    }
+
+    OrderRef ref() {
+        return new OrderRef(subject.key());
+    }
+
+    /** Only to be read. */
+    OrderState state() {
+        return state;
+    }
+
+    public int letterCount() {
+        return state.letters.size();
+    }
+
+    /** The time of day as the history counts it. */
+    long age() {
+        return Math.max(0, tx.wallMillis() - acceptedAt(ref(), state.stampAheadMillis));
+    }
+
+    void change(Consumer<OrderState> change) {
+        Backlogs.Tally tally = state.tally();
+        boolean wasFinished = state.isFinished();
+        OrderState before = state;
+        // The feed compares the two states. Otherwise the transaction's own copy will do.
+        if (written || before.feedEvents > 0) {
+            state = before.clone();
+        }
+        Attempts.settle(tx, subject.key(), state);
+        change.accept(state);
+        state.version++;
+        if (state.isFinal()) {
+            state.close();
+        }
+        if (state.isFinished()) {
+            state.incarnation = 0;
+            state.unverified = false;
+        } else if (wasFinished) {
+            state.incarnation = tx.incarnation();
+        }
+        if (state.feedEvents > 0) {
+            Milestones.between(before, state).forEach(this::announce);
+        }
+        Backlogs.recount(tx, tally, state.tally());
+        write();
+    }
+
+    private void write() {
+        written = true;
+        tx.set(OrderLayout.ORDERS, subject, state);
+    }
+
+    private void announce(FeedEvent.Builder event) {
+        FeedOutbox.add(
+                tx,
+                event.setOrder(subject.key())
+                        .setSequence(++state.feedEvents)
+                        .setVersion(state.version)
+                        .setAt(tx.wallMillis())
+                        .setTraceparent(subject.traceparent())
+                        .build());
+    }
+
+    void publish(OrderEvent event) {
+        work().publish(event);
+    }
+
+    OrderWork work() {
+        boolean reconcile = state.incarnation != tx.incarnation() || state.reconciled;
+        return new OrderWork(tx, subject, state.replays, reconcile && !state.isFinal());
+    }
+
+    void awaitChange() {
+        tx.awaitChange(subject);
+        Attempts.awaitChange(tx, subject.key(), state);
+    }
+
+    /** The order as it must be shown now, which may first change it. */
+    public Order show() {
+        return show(ref().customer(), ref().id());
+    }
+
+    /** For a caller that has the order's customer and id at hand. */
+    Order show(String customer, String id) {
+        Reconciler.check(this);
+        Overdue.note(this);
+        return view(subject, customer, id, Attempts.settled(tx, subject.key(), state));
+    }
+
+    public static Order view(Copy archived) {
+        Subject subject = new Subject(archived.getKey());
+        OrderRef ref = new OrderRef(archived.getKey());
+        return view(
+                subject,
+                ref.customer(),
+                ref.id(),
+                OrderLayout.stateIn(Bytes.decode(OrderRow.parser(), archived.getRow()), subject));
+    }
+
+    private static Order view(Subject subject, String customer, String id, OrderState state) {
+        OrderRef ref = new OrderRef(subject.key());
+        long acceptedAt = acceptedAt(ref, state.stampAheadMillis);
+        Order.Builder view = Order.newBuilder()
+                .setId(id)
+                .setCustomer(customer)
+                .setBasket(subject.body())
+                .setTotal(state.total)
+                .setAcceptedAt(acceptedAt)
+                .setVersion(state.version)
+                .setStatus(state.status)
+                .setStep(state.step)
+                .setReplays(state.replays)
+                .setAttempt(Attempts.current(subject.key(), state))
+                .setNextAttemptAt(state.nextAttemptAt)
+                .setReason(state.reason)
+                .setHold(Reconciler.shownHold(state))
+                .setCharge(Reconciler.shownCharge(state))
+                .setTrackingNumber(state.trackingNumber);
+        History.show(state, acceptedAt, view);
+        return view.build();
+    }
+
+    /** Whether the row shows a finished order that was accepted no later than {@code dueMillis}. */
+    public static boolean isDueForArchive(ByteString key, OrderRow row, long dueMillis) {
+        return OrderLayout.stateIn(row, new Subject(key)).isFinished()
+                && acceptedAt(new OrderRef(key), row.getStampAheadMillis()) <= dueMillis;
+    }
+
+    private static long acceptedAt(OrderRef ref, long stampAheadMillis) {
+        return Stamps.millis(ref.stamp()) - stampAheadMillis;
+    }
+}

@@ -1,0 +1,161 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import larkspur.events.OrderEvent.OrderPlaced;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Basket;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.feed.FeedMode;
+import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.ListOrders;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.OrderName;
+import larkspur.intake.v1.OrderPage;
+import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Request;
+import larkspur.platform.ReadRate;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/** What a storefront asks: to place an order, read one, or list a customer's. */
+public final class Storefront {
+    /** More than an order's fields, name, tracking number and longest history take together. */
+    private static final int MOST_BYTES_BESIDE_BASKET = 2048;
+
+    private final Backlogs backlogs;
+    private final IntPredicate shortOfDisk;
+    private final FeedMode feed;
+
+    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, FeedMode feed) {
+        this.backlogs = backlogs;
+        this.shortOfDisk = shortOfDisk;
+        this.feed = feed;
+    }
+
+    public Reply.Builder place(Transaction tx, PlaceOrder request) {
+        ClientKeys.Key key = ClientKeys.keyOf(request);
+        // The key comes before the limit: an order that exists must never be told that it was refused.
+        KeyRow used = ClientKeys.find(tx, key);
+        if (used != null) {
+            if (used.getTokenDigest() != key.tokenDigest()) {
+                return refuse(Refusal.KEY_REUSED);
+            }
+            OrderRef earlier = OrderRef.of(request.getCustomer(), used.getStamp());
+            return StoredOrder.find(tx, earlier)
+                    .map(order -> repeat(request, order.show()))
+                    .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
+        }
+        if (shortOfDisk.test(tx.shard())) {
+            return refuse(Refusal.STORAGE_FULL);
+        }
+        if (backlogs.isFull(tx)) {
+            return refuse(Refusal.BACKLOG_FULL);
+        }
+        long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
+        Backlogs.countAccepted(tx, stamp);
+        OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
+        ClientKeys.open(tx, key, ref.stamp());
+        StoredOrder order =
+                StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed));
+        Order view = order.show(request.getCustomer(), ref.id());
+        order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
+        return Reply.newBuilder().setOrder(view);
+    }
+
+    public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
+        return Bytes.decode(Basket.parser(), earlier.getBasket()).equals(request.getBasket())
+                ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
+                : refuse(Refusal.KEY_REUSED);
+    }
+
+    public static Reply.Builder read(Transaction tx, ReadOrder request) {
+        Optional<StoredOrder> order = StoredOrder.find(tx, request.getOrder());
+        if (order.isEmpty()) {
+            return notHere(tx, request.getOrder());
+        }
+        Order view = order.get()
+                .show(request.getOrder().getCustomer(), request.getOrder().getId());
+        if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
+            order.get().awaitChange();
+        }
+        return Reply.newBuilder().setOrder(view);
+    }
+
+    /** Measuring an ordinary order exactly would cost a third of what finding it does. */
+    public static int sizeOf(Reply reply) {
+        int mostBytes = reply.getOrder().getBasket().size() + MOST_BYTES_BESIDE_BASKET;
+        return reply.hasOrder() && mostBytes <= ReadRate.SMALL_BYTES ? mostBytes : reply.getSerializedSize();
+    }
+
+    public static String readerOf(Request request) {
+        return request.hasList()
+                ? request.getList().getCustomer()
+                : request.getRead().getOrder().getCustomer();
+    }
+
+    /** The cursor is the id of the last order on the page before. */
+    public static Reply.Builder list(Transaction tx, ListOrders request) {
+        ByteString from = ByteString.EMPTY;
+        if (!request.getCursor().isEmpty()) {
+            Optional<OrderRef> last = OrderRef.parse(request.getCustomer(), request.getCursor());
+            if (last.isEmpty()) {
+                return refuse(Refusal.BAD_CURSOR);
+            }
+            from = Bytes.next(last.get().key());
+        }
+        int wanted = request.getLimit() + 1;
+        PageRoom room = new PageRoom(request.getLimit());
+        List<StoredOrder> newest = StoredOrder.newest(tx, request.getCustomer(), from, room);
+        List<Order> orders = new ArrayList<>(newest.size());
+        for (StoredOrder order : newest) {
+            orders.add(order.show(request.getCustomer(), order.ref().id()));
+        }
+        long oldest = room.hasOverflowed() ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
+        if (!ArchiveLookups.reach(tx, oldest)) {
+            return page(request, orders);
+        }
+        ByteString prefix = OrderRef.prefixOf(request.getCustomer());
+        return Reply.newBuilder()
+                .setOrders(OrderPage.newBuilder().addAllOrders(orders))
+                .setLookup(ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
+    }
+
+    /** An order beyond the page shows that there is another page. */
+    public static Reply.Builder page(ListOrders request, List<Order> newestFirst) {
+        PageRoom room = new PageRoom(request.getLimit());
+        OrderPage.Builder page = OrderPage.newBuilder();
+        for (Order order : newestFirst) {
+            if (!room.takes(order.getBasket())) {
+                page.setNextCursor(page.getOrders(page.getOrdersCount() - 1).getId());
+                break;
+            }
+            page.addOrders(order);
+        }
+        return Reply.newBuilder().setOrders(page);
+    }
+
+    /** The answer about an order that the shard doesn't hold. */
+    public static Reply.Builder notHere(Transaction tx, OrderName name) {
+        return OrderRef.parse(name.getCustomer(), name.getId())
+                .flatMap(order -> ArchiveLookups.lookup(tx, order))
+                .map(Storefront::lookUp)
+                .orElseGet(() -> refuse(Refusal.NOT_FOUND));
+    }
+
+    private static Reply.Builder lookUp(Lookup lookup) {
+        return refuse(Refusal.ARCHIVE_UNAVAILABLE).setLookup(lookup);
+    }
+
+    public static Reply.Builder refuse(Refusal refusal) {
+        return Reply.newBuilder().setRefusal(refusal);
+    }
+}

@@ -1,0 +1,93 @@
+package larkspur.intake.tables;
+
+import com.google.protobuf.UInt64Value;
+import java.util.List;
+import java.util.stream.Stream;
+import larkspur.intake.v1.Action;
+import larkspur.intake.v1.Catalog;
+import larkspur.intake.v1.FeedBounds;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.JobBook;
+import larkspur.intake.v1.KeyEpoch;
+import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.LateEvents;
+import larkspur.intake.v1.LetterCounts;
+import larkspur.intake.v1.LetterRow;
+import larkspur.intake.v1.LoanBook;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.ReconcileSweep;
+import larkspur.intake.v1.Slice;
+import larkspur.intake.v1.SliceEnds;
+import larkspur.intake.v1.SoughtKey;
+import larkspur.intake.v1.Totals;
+import larkspur.rules.Cell;
+import larkspur.rules.Table;
+import larkspur.rules.v1.OutageClock;
+
+/** All of intake's tables and cells. Each letter is stored in its rows' keys, so it never changes and no two may share one. */
+public final class Tables {
+    // Orders.
+
+    /** By order. The row is empty or out of date while the order is in a slot. */
+    public static final Table<OrderRow> ORDERS = new Table<>('o', OrderRow.getDefaultInstance());
+
+    /** By step. */
+    public static final List<Cell<OutageClock>> OUTAGE_CLOCKS = Stream.of('p', 'q', 'r')
+            .map(name -> new Cell<>(name, OutageClock.getDefaultInstance()))
+            .toList();
+
+    /** The idempotency keys of the orders on the nodes. */
+    public static final Table<KeyRow> CLIENT_KEYS = new Table<>('k', KeyRow.getDefaultInstance());
+
+    /** The idempotency keys of archived orders, by epoch. */
+    public static final Table<KeyRow> EXPIRING_KEYS = new Table<>('f', KeyRow.getDefaultInstance());
+
+    public static final Cell<KeyEpoch> KEY_EPOCH = new Cell<>('e', KeyEpoch.getDefaultInstance());
+
+    /** Expiring keys whose orders may still be on the nodes, by bucket and stamp. */
+    public static final Table<SoughtKey> SOUGHT_KEYS = new Table<>('v', SoughtKey.getDefaultInstance());
+
+    /** By cause, then order. */
+    public static final Table<LetterRow> DEAD_LETTERS = new Table<>('d', LetterRow.getDefaultInstance());
+
+    public static final Cell<LetterCounts> LETTER_COUNTS = new Cell<>('n', LetterCounts.getDefaultInstance());
+
+    public static final Cell<ReconcileSweep> RECONCILE_SWEEP = new Cell<>('u', ReconcileSweep.getDefaultInstance());
+
+    // Operators.
+
+    /** Newest first. */
+    public static final Table<Action> ACTIONS = new Table<>('a', Action.getDefaultInstance());
+
+    public static final Cell<UInt64Value> ACTION_COUNT = new Cell<>('b', UInt64Value.getDefaultInstance());
+
+    public static final Cell<JobBook> JOB_BOOK = new Cell<>('j', JobBook.getDefaultInstance());
+
+    // The backlog.
+
+    public static final Cell<Totals> TOTALS = new Cell<>('t', Totals.getDefaultInstance());
+
+    public static final Cell<LoanBook> LOAN_BOOK = new Cell<>('w', LoanBook.getDefaultInstance());
+
+    // The archive.
+
+    public static final Cell<Catalog> CATALOG = new Cell<>('c', Catalog.getDefaultInstance());
+
+    /** By the key at which a slice ends. */
+    public static final Table<Slice> SLICES = new Table<>('x', Slice.getDefaultInstance());
+
+    /** Every list finds its slice here, in memory, since a scan for it would cost more than the rest of the list. */
+    public static final Cell<SliceEnds> SLICE_ENDS = new Cell<>('y', SliceEnds.getDefaultInstance());
+
+    /** Events that wait for their order to be brought back, by order. */
+    public static final Table<LateEvents> LATE_EVENTS = new Table<>('l', LateEvents.getDefaultInstance());
+
+    // The feed.
+
+    public static final Cell<FeedBounds> FEED_BOUNDS = new Cell<>('g', FeedBounds.getDefaultInstance());
+
+    /** By number. */
+    public static final Table<FeedEvent> FEED_EVENTS = new Table<>('m', FeedEvent.getDefaultInstance());
+
+    private Tables() {}
+}

@@ -1,0 +1,111 @@
+package larkspur.intake.orders;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.lang.reflect.Field;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.events.OrderRef;
+import larkspur.events.v1.Basket;
+import larkspur.events.v1.Line;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.Status;
+import larkspur.rules.RecordReader;
+import larkspur.rules.RecordWriter;
+import larkspur.rules.Rows;
+import larkspur.rules.Subject;
+import org.junit.jupiter.api.Test;
+
+/** Fields are found by reflection, so a new one fails here until both stored forms have it. */
+class OrderLayoutTest {
+    private static final ByteString KEY = OrderRef.of("ada", 1).key();
+    private static final String TRACE = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+
+    @Test
+    void everyFieldSurvivesTheRecord() throws IllegalAccessException {
+        for (OrderState state : samples()) {
+            RecordWriter record = new RecordWriter();
+            OrderLayout.ORDERS.write(state, record);
+
+            assertSame(OrderLayout.ORDERS.read(new RecordReader(record.view())), state);
+        }
+    }
+
+    @Test
+    void everyFieldSurvivesTheRow() throws IllegalAccessException {
+        for (OrderState open : samples()) {
+            open.status = Status.STUCK;
+            assertThat(throughRow(open).traceparent()).isEqualTo(TRACE);
+
+            OrderState confirmed = open.clone();
+            confirmed.status = Status.CONFIRMED;
+            confirmed.close();
+            confirmed.holdExpiresAt = open.holdExpiresAt;
+            throughRow(confirmed);
+        }
+    }
+
+    /** Checks the state and the basket, and returns the subject that has read the row. */
+    private static Subject throughRow(OrderState state) {
+        Subject writer = new Subject(KEY);
+        // A row has no total of its own.
+        Line.Builder line = Line.newBuilder().setQuantity(1).setUnitPrice(state.total);
+        writer.learn(Basket.newBuilder().addLines(line).build().toByteString(), TRACE);
+        List<OrderRow> put = new ArrayList<>();
+        Rows rows = (Rows) Proxy.newProxyInstance(
+                Rows.class.getClassLoader(),
+                new Class<?>[] {Rows.class},
+                (_, _, tableKeyAndRow) -> put.add((OrderRow) tableKeyAndRow[2]));
+        OrderLayout.ORDERS.store(rows, writer, state, true);
+
+        Subject reader = new Subject(KEY);
+        assertSame(OrderLayout.stateIn(put.getFirst(), reader), state);
+        assertThat(reader.body()).isEqualTo(writer.body());
+        return reader;
+    }
+
+    private static void assertSame(OrderState actual, OrderState expected) {
+        assertThat(actual)
+                .usingRecursiveComparison()
+                .withEqualsForType(ByteString::equals, ByteString.class)
+                .withEqualsForType(OrderRow.Letter::equals, OrderRow.Letter.class)
+                .isEqualTo(expected);
+    }
+
+    /** Each has one field changed, so that two fields which are swapped show too. */
+    private static List<OrderState> samples() throws IllegalAccessException {
+        List<OrderState> samples = new ArrayList<>();
+        for (Field field : OrderState.class.getDeclaredFields()) {
+            OrderState state = new OrderState();
+            field.set(state, otherThan(field.get(state), field));
+            samples.add(state);
+        }
+        return samples;
+    }
+
+    private static Object otherThan(Object initial, Field field) {
+        return switch (initial) {
+            case Boolean flag -> !flag;
+            case Integer _ -> Integer.MAX_VALUE;
+            // Negative, as a stamp's lead over the clock may be, and so as long as a number gets.
+            case Long _ -> -1_800_000_000_000L;
+            case String _ -> "Zoë";
+            case ByteString _ -> ByteString.copyFromUtf8("a key's digest");
+            case long[] _ -> new long[] {1, Long.MAX_VALUE};
+            case Enum<?> value ->
+                List.of(value.getDeclaringClass().getEnumConstants()).stream()
+                        .filter(other -> !other.equals(value))
+                        .findFirst()
+                        .orElseThrow();
+            case List<?> _
+            when field.getGenericType().getTypeName().contains("Letter") ->
+                List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true));
+            case List<?> _ -> List.of(ByteString.copyFromUtf8("an event"), ByteString.EMPTY);
+            default -> throw new AssertionError("no sample for " + field);
+        };
+    }
+}
