@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
 
 /** One node, as {@code /v1/cluster} reported it. */
 record NodeStatus(JsonNode json) {
-    private static final String DIRECTORY = Directory.GROUP.service();
+    private static final String DIRECTORY = Directory.GROUP.name();
 
     /** A healthy provider drops the odd call, and a retry hides that. From this share on, shoppers notice. */
     private static final double FAILING_SHARE = 0.01;

@@ -11,13 +11,13 @@ import java.util.Optional;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 
 /** One copy of the map: a seat for each node and a berth for each group. Rows are replaced, and never removed. */
 public final class Atlas {
     private final Founding founding;
     private final List<Seat> seats = new ArrayList<>();
-    private final Map<StoreId, Berth> berths = new LinkedHashMap<>();
+    private final Map<GroupId, Berth> berths = new LinkedHashMap<>();
     private long version;
 
     Atlas(Founding founding) {
@@ -50,7 +50,7 @@ public final class Atlas {
         return Collections.unmodifiableCollection(berths.values());
     }
 
-    public Berth berth(StoreId group) {
+    public Berth berth(GroupId group) {
         return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
     }
 

@@ -4,15 +4,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
-import larkspur.replication.StoreId;
 
 /** Questions about a group's row in the map. */
 public final class Berths {
     private Berths() {}
 
-    public static StoreId idOf(Berth berth) {
-        return new StoreId(berth.getService(), berth.getShard());
+    public static GroupId idOf(Berth berth) {
+        return new GroupId(berth.getService(), berth.getShard());
     }
 
     /** The nodes that vote in it, the preferred leader first, and then those that are about to. */

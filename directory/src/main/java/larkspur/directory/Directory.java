@@ -16,9 +16,9 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
 import larkspur.directory.v1.Verdict;
 import larkspur.platform.Network;
+import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * it. The map only ever holds what the directory's own group has committed. Use it on the loop.
  */
 public final class Directory {
-    public static final StoreId GROUP = new StoreId("directory", 0);
+    public static final GroupId GROUP = new GroupId("directory", 0);
 
     /** How a command ended. */
     public sealed interface Outcome {}
@@ -47,7 +47,7 @@ public final class Directory {
     private final Courier courier;
     private final Petitions petitions;
     private final Inquiry inquiry;
-    private BiFunction<StoreId, Store, Store.Leader> onLeading = (group, _) -> {
+    private BiFunction<GroupId, Store, Store.Leader> onLeading = (group, _) -> {
         throw new IllegalStateException(group + " was opened before the start");
     };
     private @Nullable Keeper keeper;
@@ -64,7 +64,7 @@ public final class Directory {
     }
 
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
-    public void start(BiFunction<StoreId, Store, Store.Leader> onLeading) {
+    public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
         follow(atlas.seats(), atlas.berths());
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
@@ -109,7 +109,7 @@ public final class Directory {
     }
 
     private boolean concernsThisNode(Berth berth) {
-        StoreId group = Berths.idOf(berth);
+        GroupId group = Berths.idOf(berth);
         return group.equals(GROUP)
                 || Berths.assignmentOf(berth).names(self.node())
                 || stores.status().stream().anyMatch(replica -> replica.id().equals(group));
@@ -126,7 +126,7 @@ public final class Directory {
             }
         }
         for (Berth berth : berths) {
-            StoreId group = Berths.idOf(berth);
+            GroupId group = Berths.idOf(berth);
             stores.place(
                     group,
                     Berths.assignmentOf(berth),
@@ -158,7 +158,7 @@ public final class Directory {
             if (Memberships.isLater(replica.members(), atlas.berth(replica.id()).getRecorded())) {
                 heartbeat
                         .addReportsBuilder()
-                        .setService(replica.id().service())
+                        .setService(replica.id().name())
                         .setShard(replica.id().shard())
                         .setCommitted(replica.members());
             }

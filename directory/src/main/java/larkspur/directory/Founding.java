@@ -40,7 +40,7 @@ public record Founding(
         List<Integer> all = IntStream.range(0, founders.size()).boxed().toList();
         Map<String, List<Integer>> pools = new TreeMap<>(serviceNodes);
         sharedGroups.forEach(name -> pools.put(name, all));
-        List<Berth> berths = new ArrayList<>(List.of(berth(Directory.GROUP.service(), 0, all)));
+        List<Berth> berths = new ArrayList<>(List.of(berth(Directory.GROUP.name(), 0, all)));
         pools.forEach((service, nodes) -> {
             for (int shard = 0; shard < shards; shard++) {
                 berths.add(berth(service, shard, nodes));

@@ -14,9 +14,9 @@ import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
 import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,7 +53,7 @@ final class Keeper implements Store.Leader {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final List<Runnable> verdicts = new ArrayList<>();
-    private Map<StoreId, List<Integer>> goals = Map.of();
+    private Map<GroupId, List<Integer>> goals = Map.of();
     private boolean planIsOld = true;
     private long review;
     private long seatsChangedAt;
@@ -87,7 +87,7 @@ final class Keeper implements Store.Leader {
                 .setState(seat.getState() == Seat.State.LOST ? Seat.State.ACTIVE : seat.getState())
                 .build());
         for (Heartbeat.Report report : heartbeat.getReportsList()) {
-            Berth berth = atlas.berth(new StoreId(report.getService(), report.getShard()));
+            Berth berth = atlas.berth(new GroupId(report.getService(), report.getShard()));
             if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
                 ledger.put(berth.toBuilder().setRecorded(report.getCommitted()));
             }

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Seat;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 
 /** One round of steps toward the goals: repairs first, one replica of a group at a time, and only a few for each node. */
 final class Mover {
@@ -31,7 +31,7 @@ final class Mover {
     }
 
     /** The groups whose target should change now, and to what. */
-    Map<StoreId, List<Integer>> steps(Map<StoreId, List<Integer>> goals, boolean onlyRepairs) {
+    Map<GroupId, List<Integer>> steps(Map<GroupId, List<Integer>> goals, boolean onlyRepairs) {
         List<Berth> waiting = new ArrayList<>();
         for (Berth berth : atlas.berths()) {
             boolean settled = Berths.isOnTarget(berth);
@@ -43,7 +43,7 @@ final class Mover {
             }
         }
         waiting.sort(Comparator.comparing(berth -> !needsRepair(berth)));
-        Map<StoreId, List<Integer>> steps = new LinkedHashMap<>();
+        Map<GroupId, List<Integer>> steps = new LinkedHashMap<>();
         // A node that is about to shed whole groups must not first be given its share of the leaders of those that
         // stay.
         boolean copying = waiting.stream()

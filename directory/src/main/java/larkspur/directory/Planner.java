@@ -13,14 +13,14 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Seat;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 
 /** Works out where every group should end up, given the nodes as they are now. */
 final class Planner {
     private Planner() {}
 
     /** Each service is made even by itself. Then the nodes' totals are, by moves that leave each service as even as it is. */
-    static Map<StoreId, List<Integer>> goals(Atlas atlas, Set<Integer> shortOfDisk) {
+    static Map<GroupId, List<Integer>> goals(Atlas atlas, Set<Integer> shortOfDisk) {
         // The directory is the cheapest to move, so it comes first.
         List<List<Berth>> services = List.copyOf(atlas.berths().stream()
                 .collect(groupingBy(Berth::getService, LinkedHashMap::new, toList()))
@@ -39,7 +39,7 @@ final class Planner {
                 .toList();
         exhaust(leaders, LeaderSpread::evenTotals);
 
-        Map<StoreId, List<Integer>> goals = new HashMap<>();
+        Map<GroupId, List<Integer>> goals = new HashMap<>();
         for (int service = 0; service < services.size(); service++) {
             Iterator<List<Integer>> spread = leaders.get(service).groups().iterator();
             services.get(service).forEach(berth -> goals.put(Berths.idOf(berth), goal(atlas, berth, spread.next())));

@@ -16,9 +16,9 @@ import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
 import larkspur.platform.Network;
+import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.replication.v1.Envelope;
 import larkspur.testkit.SimulatedCluster;
@@ -43,7 +43,7 @@ final class Town {
 
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
-    private final Map<StoreId, Long> committed = new HashMap<>();
+    private final Map<GroupId, Long> committed = new HashMap<>();
 
     Town(long seed, int founders) {
         simulation = new Simulation(seed);
@@ -148,7 +148,7 @@ final class Town {
     }
 
     Duration awaitCounting() {
-        Map<StoreId, Long> before = Map.copyOf(committed);
+        Map<GroupId, Long> before = Map.copyOf(committed);
         return simulation.runUntil(
                 () -> committed.size() == SHARDS
                         && committed.keySet().stream()
@@ -157,12 +157,12 @@ final class Town {
     }
 
     private final class Counter implements Store.Leader {
-        private final StoreId group;
+        private final GroupId group;
         private final Store store;
         private final SimulatedProcess process;
         private boolean deposed;
 
-        Counter(StoreId group, Store store, SimulatedProcess process) {
+        Counter(GroupId group, Store store, SimulatedProcess process) {
             this.group = group;
             this.store = store;
             this.process = process;

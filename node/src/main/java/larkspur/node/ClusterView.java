@@ -16,10 +16,10 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
-import larkspur.replication.StoreId;
 import larkspur.saga.Saga;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.StoreId;
 
 /** Connects the API to the runtime. */
 record ClusterView(

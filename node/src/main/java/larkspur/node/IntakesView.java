@@ -11,10 +11,10 @@ import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
-import larkspur.replication.StoreId;
 import larkspur.saga.Saga;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.StoreId;
 
 /** Connects the archive and the feed to the runtime. */
 record IntakesView(

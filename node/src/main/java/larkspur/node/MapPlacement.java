@@ -5,8 +5,9 @@ import java.util.List;
 import java.util.Map;
 import larkspur.directory.Atlas;
 import larkspur.directory.Berths;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 import larkspur.saga.routing.Placement;
+import larkspur.saga.transactions.StoreId;
 
 /** Where the stores are, by this node's map. A shard's services share one group, except those with nodes of their own. */
 final class MapPlacement implements Placement {
@@ -14,7 +15,7 @@ final class MapPlacement implements Placement {
 
     private final ClusterSettings settings;
     private final Atlas atlas;
-    private final Map<StoreId, List<Integer>> nodes = new HashMap<>();
+    private final Map<GroupId, List<Integer>> nodes = new HashMap<>();
     private long version;
 
     MapPlacement(ClusterSettings settings, Atlas atlas) {
@@ -28,12 +29,13 @@ final class MapPlacement implements Placement {
     }
 
     @Override
-    public StoreId groupOf(StoreId store) {
-        return settings.serviceNodes().containsKey(store.service()) ? store : new StoreId(SHARED, store.shard());
+    public GroupId groupOf(StoreId store) {
+        return new GroupId(
+                settings.serviceNodes().containsKey(store.service()) ? store.service() : SHARED, store.shard());
     }
 
     @Override
-    public List<Integer> nodesOf(StoreId group) {
+    public List<Integer> nodesOf(GroupId group) {
         if (version != atlas.version()) {
             version = atlas.version();
             nodes.clear();

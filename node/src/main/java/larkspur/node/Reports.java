@@ -73,7 +73,7 @@ final class Reports {
         NodeReport.Builder report = NodeReport.newBuilder().setFeedTrouble(feedTrouble.get());
         for (Stores.ReplicaStatus status : stores.status()) {
             NodeReport.Replica.Builder replica = report.addReplicasBuilder()
-                    .setService(status.id().service())
+                    .setService(status.id().name())
                     .setShard(status.id().shard())
                     .setReady(status.ready())
                     .addAllWaitingFor(status.waitingFor())

@@ -21,8 +21,8 @@ import larkspur.feed.Feed;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
 import larkspur.saga.transactions.Slots;
@@ -144,7 +144,7 @@ final class LoneNode {
     private Stores holding(List<String> rows, Stores stores) {
         return new TappedStores(stores) {
             @Override
-            public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+            public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
                 stores.place(id, assignment, store -> {
                     if (id.equals(Directory.GROUP)) {
                         return onLeading.apply(store);

@@ -5,13 +5,13 @@ import larkspur.replication.v1.Membership;
 
 /** A group as this node sees it: who its members are, and who they should be. */
 final class Group {
-    private final StoreId id;
+    private final GroupId id;
     private final String name;
     private final int self;
     private final Roster roster;
     private Assignment assignment;
 
-    Group(StoreId id, Assignment assignment, int self) {
+    Group(GroupId id, Assignment assignment, int self) {
         this.id = id;
         this.name = id.toString();
         this.self = self;
@@ -40,7 +40,7 @@ final class Group {
         return roster.effective();
     }
 
-    StoreId id() {
+    GroupId id() {
         return id;
     }
 

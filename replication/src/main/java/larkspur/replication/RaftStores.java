@@ -36,13 +36,13 @@ public final class RaftStores implements Stores {
     private final Host host;
     private final SnapshotFetcher fetcher;
     private final SnapshotSender sender;
-    private final Map<StoreId, Replica> replicas = new LinkedHashMap<>();
+    private final Map<GroupId, Replica> replicas = new LinkedHashMap<>();
     private final Map<String, Replica> byName = new HashMap<>();
     private final Map<String, Membership> recorded = new HashMap<>();
     /** Folders that were found at the start. Only a replica that is open can tell whether it may go. */
     private final Set<String> unopened;
     /** What to do for each once its folder is gone. */
-    private final Map<StoreId, Runnable> deleting = new HashMap<>();
+    private final Map<GroupId, Runnable> deleting = new HashMap<>();
 
     private final Set<Integer> goneForGood = new HashSet<>();
     private final List<HandOver> handOvers = new ArrayList<>();
@@ -73,7 +73,7 @@ public final class RaftStores implements Stores {
     }
 
     @Override
-    public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+    public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
         recorded.put(id.toString(), assignment.recorded());
         Replica replica = replicas.get(id);
         if (replica != null) {
@@ -98,7 +98,7 @@ public final class RaftStores implements Stores {
 
     private void deleteIfDismissed(Replica replica) {
         if (replica.group().isDismissed() && !fetcher.isFetchingFor(replica) && !sender.isServing(replica)) {
-            StoreId id = replica.group().id();
+            GroupId id = replica.group().id();
             replicas.remove(id);
             byName.remove(replica.name());
             host.countReplicas(replicas.size());
@@ -125,7 +125,7 @@ public final class RaftStores implements Stores {
     }
 
     @Override
-    public @Nullable Leadership leadership(StoreId id) {
+    public @Nullable Leadership leadership(GroupId id) {
         Replica replica = replicas.get(id);
         return replica == null ? null : replica.leadership();
     }

@@ -13,7 +13,7 @@ public interface Stores {
      *
      * @param onLeading called each time this replica becomes the leader
      */
-    void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading);
+    void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading);
 
     /** Takes an operator's word that a node's disk is gone for good. No replica waits for that node, or hears it, again. */
     void declareGone(int node);
@@ -26,7 +26,7 @@ public interface Stores {
 
     /** Who this node's replica believes leads, or null if it knows of none or this node has no such replica. */
     @Nullable
-    Leadership leadership(StoreId id);
+    Leadership leadership(GroupId id);
 
     List<ReplicaStatus> status();
 
@@ -44,7 +44,7 @@ public interface Stores {
      * @param members the latest that it knows to be committed
      */
     record ReplicaStatus(
-            StoreId id,
+            GroupId id,
             @Nullable Leadership leadership,
             boolean ready,
             List<Integer> waitingFor,

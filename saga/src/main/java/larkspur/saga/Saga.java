@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import larkspur.replication.GroupId;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Answerer;
 import larkspur.rules.Service;
@@ -20,6 +20,7 @@ import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.RequestServer;
 import larkspur.saga.routing.Requests;
 import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +66,7 @@ public final class Saga {
     }
 
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
-    public Store.Leader lead(StoreId group, Store store) {
+    public Store.Leader lead(GroupId group, Store store) {
         List<ServiceRuntime.Setup> setups = new ArrayList<>();
         for (Participant participant : participants) {
             StoreId id = new StoreId(participant.service().name(), group.shard());

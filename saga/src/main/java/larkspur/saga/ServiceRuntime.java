@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import larkspur.platform.Loop;
-import larkspur.replication.StoreId;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
 import larkspur.rules.Service;
@@ -22,6 +21,7 @@ import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Slot;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
 import org.jspecify.annotations.Nullable;
 

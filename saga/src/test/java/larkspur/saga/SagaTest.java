@@ -17,12 +17,13 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.replication.Assignment;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 import larkspur.rules.UnreadableException;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.Relay;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
@@ -48,13 +49,13 @@ class SagaTest {
         }
 
         @Override
-        public StoreId groupOf(StoreId store) {
-            return shared ? new StoreId("source", 0) : store;
+        public GroupId groupOf(StoreId store) {
+            return shared ? new GroupId("source", 0) : new GroupId(store.service(), store.shard());
         }
 
         @Override
-        public List<Integer> nodesOf(StoreId group) {
-            return group.service().equals("source") ? SOURCE_NODES : SINK_NODES;
+        public List<Integer> nodesOf(GroupId group) {
+            return group.name().equals("source") ? SOURCE_NODES : SINK_NODES;
         }
     }
 
@@ -443,8 +444,8 @@ class SagaTest {
                     simulation.newRandom());
             Saga saga = new Saga(world, stores, placement, List.of(Participant.of(source), Participant.of(sink)));
             for (Counters service : List.of(source, sink)) {
-                StoreId group = new StoreId(service.name(), 0);
-                if (placement.groupOf(group).equals(group)
+                GroupId group = new GroupId(service.name(), 0);
+                if (placement.groupOf(new StoreId(service.name(), 0)).equals(group)
                         && placement.nodesOf(group).contains(process.node())) {
                     stores.place(
                             group, Assignment.founding(placement.nodesOf(group)), store -> saga.lead(group, store));

@@ -16,7 +16,7 @@ import larkspur.directory.Atlas;
 import larkspur.directory.Berths;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Seat;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.storage.StoreFolder;
 
@@ -27,7 +27,7 @@ final class Layout {
     private final Plan plan;
     private final Fleet fleet;
     private final Atlas map;
-    private final Map<StoreId, Set<Integer>> holders = new HashMap<>();
+    private final Map<GroupId, Set<Integer>> holders = new HashMap<>();
     private final List<String> flaws = new ArrayList<>();
 
     private Layout(Plan plan, Fleet fleet) {
@@ -141,7 +141,7 @@ final class Layout {
     }
 
     private void judgeGroup(Berth berth, List<Integer> pool, long zones) {
-        StoreId group = Berths.idOf(berth);
+        GroupId group = Berths.idOf(berth);
         List<Integer> target = berth.getTargetList();
         Set<Integer> held = holders.getOrDefault(group, Set.of());
         if (berth.getUnfinished() || !Berths.isOnTarget(berth) || !held.equals(Set.copyOf(target))) {

@@ -19,13 +19,14 @@ import larkspur.directory.Directory;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.KeyRow;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.rules.Bytes;
 import larkspur.rules.v1.OutageClock;
 import larkspur.saga.transactions.Slots;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.TableByte;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.TappedStores;
@@ -77,8 +78,8 @@ final class Leaders {
     private final Poison poison;
     private final Story story;
     private final Cues cues;
-    private final Map<StoreId, Term> newest = new HashMap<>();
-    private final Map<StoreId, Assignment> assignments = new HashMap<>();
+    private final Map<GroupId, Term> newest = new HashMap<>();
+    private final Map<GroupId, Assignment> assignments = new HashMap<>();
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
 
     Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues) {
@@ -93,7 +94,7 @@ final class Leaders {
     Stores watch(SimulatedProcess process, Stores stores) {
         return new TappedStores(stores) {
             @Override
-            public void place(StoreId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+            public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
                 notice(process.node(), id, assignment);
                 stores.place(id, assignment, store -> {
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
@@ -110,7 +111,7 @@ final class Leaders {
         };
     }
 
-    private void notice(int node, StoreId group, Assignment now) {
+    private void notice(int node, GroupId group, Assignment now) {
         Assignment before = assignments.getOrDefault(group, now);
         boolean moved = Memberships.isLater(now.recorded(), before.recorded());
         if (moved || now.plan() > before.plan()) {
@@ -134,7 +135,7 @@ final class Leaders {
         newest.clear();
     }
 
-    boolean leads(int node, StoreId group) {
+    boolean leads(int node, GroupId group) {
         Term term = newest.get(group);
         return term != null && term.process.node() == node;
     }

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 import larkspur.directory.Berths;
 import larkspur.directory.v1.Berth;
 import larkspur.platform.Disk;
+import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedProcess;
@@ -101,14 +101,14 @@ final class LostDisks {
         if (!fleet.isInService(last)) {
             return groupsThatCountIt().findAny().isEmpty();
         }
-        List<StoreId> held =
+        List<GroupId> held =
                 fleet.replicas(last).stream().map(Stores.ReplicaStatus::id).toList();
         return fleet.isReady(last)
                 && fleet.map(last).version() >= mapVersionThen
                 && groupsThatCountIt().allMatch(held::contains);
     }
 
-    private Stream<StoreId> groupsThatCountIt() {
+    private Stream<GroupId> groupsThatCountIt() {
         return fleet.newestMap().berths().stream().filter(this::counts).map(Berths::idOf);
     }
 

@@ -7,8 +7,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
-import larkspur.replication.StoreId;
 
 /**
  * What is fixed for a whole run. Each seed gets only some kinds of fault, because a run with all of them rarely stays up long
@@ -114,8 +114,8 @@ record Plan(
                 kinds);
     }
 
-    StoreId groupOf(String service, int shard) {
-        return new StoreId(serviceNodes.containsKey(service) ? service : "orders", shard);
+    GroupId groupOf(String service, int shard) {
+        return new GroupId(serviceNodes.containsKey(service) ? service : "orders", shard);
     }
 
     List<Integer> founders() {

@@ -1,7 +1,7 @@
 package larkspur.testkit;
 
 import java.util.List;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
-    public @Nullable Leadership leadership(StoreId id) {
+    public @Nullable Leadership leadership(GroupId id) {
         return real.leadership(id);
     }
 

@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.v1.Membership;
 import org.junit.jupiter.api.Test;
@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** All times here are the simulation's. */
 class LeadershipTest {
-    private static final StoreId BUSY = new StoreId("test", 0);
+    private static final GroupId BUSY = new GroupId("test", 0);
     private static final Limits LONG_LOG = new Limits(1 << 20, 32, 64 << 20, Duration.ofSeconds(30), 1 << 16, 1);
 
     private static Office settled(long seed, Limits limits) {
@@ -189,7 +189,7 @@ class LeadershipTest {
     void slowNodesKeepTheirLeader(int leadersTurnMillis, int followersTurnMillis) {
         for (int seed = 0; seed < 20; seed++) {
             Simulation simulation = new Simulation(seed);
-            StoreId idle = new StoreId("idle", 0);
+            GroupId idle = new GroupId("idle", 0);
             SimulatedCluster cluster = new SimulatedCluster(
                     simulation,
                     (_, stores) -> stores.place(idle, Assignment.founding(List.of(0, 1, 2)), _ -> new Idler()));
@@ -216,7 +216,7 @@ class LeadershipTest {
         SimulatedCluster cluster = new SimulatedCluster(simulation, LONG_LOG, (process, stores) -> {
             for (History history : histories) {
                 stores.place(
-                        new StoreId("test", histories.indexOf(history)),
+                        new GroupId("test", histories.indexOf(history)),
                         Assignment.founding(List.of(0, 1, 2)),
                         store -> {
                             if (process.node() == 0) {
@@ -399,7 +399,7 @@ class LeadershipTest {
         Simulation simulation = new Simulation(1);
         SimulatedCluster cluster = new SimulatedCluster(simulation, (_, stores) -> {
             for (int shard = 0; shard < 100; shard++) {
-                stores.place(new StoreId("idle", shard), Assignment.founding(List.of(0, 1, 2)), _ -> new Idler());
+                stores.place(new GroupId("idle", shard), Assignment.founding(List.of(0, 1, 2)), _ -> new Idler());
             }
         });
         List.of(0, 1, 2).forEach(cluster::start);

@@ -8,10 +8,10 @@ import java.util.List;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,7 +35,7 @@ class LostAppendTest {
                 ROOMY,
                 this::metered,
                 (process, stores) -> stores.place(
-                        new StoreId("test", 0),
+                        new GroupId("test", 0),
                         Assignment.founding(NODES),
                         store -> new Writer(store, process.loop())));
         NODES.forEach(cluster::start);

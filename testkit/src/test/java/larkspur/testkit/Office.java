@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 
 /** A simulated cluster whose two stores are kept busy by {@link Clerk}s. */
@@ -39,7 +39,7 @@ final class Office {
             int number = shard;
             // The second store is quiet, so that its few entries lie in old segments.
             Duration pace = Duration.ofMillis(number == 0 ? 4 : 150);
-            stores.place(new StoreId("test", number), Assignment.founding(nodes), store -> {
+            stores.place(new GroupId("test", number), Assignment.founding(nodes), store -> {
                 Clerk clerk = new Clerk(store, process.loop(), simulation.newRandom(), histories.get(number), pace);
                 shifts.add(new Shift(process.node(), number, process, clerk));
                 return clerk;

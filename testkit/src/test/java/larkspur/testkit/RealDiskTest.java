@@ -16,8 +16,8 @@ import java.util.function.BooleanSupplier;
 import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
 import larkspur.replication.DiskStores;
+import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
-import larkspur.replication.StoreId;
 import larkspur.replication.Stores;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +88,7 @@ class RealDiskTest {
                 simulation.newRandom(),
                 LIMITS);
         nodes.put(node, new Node(process, disk));
-        disk.stores().place(new StoreId("real", 0), Assignment.founding(NODES), store -> {
+        disk.stores().place(new GroupId("real", 0), Assignment.founding(NODES), store -> {
             leader = node;
             return new Clerk(store, process.loop(), simulation.newRandom(), history, Duration.ofMillis(10));
         });

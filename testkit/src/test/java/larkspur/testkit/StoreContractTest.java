@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.platform.Network;
 import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Store;
-import larkspur.replication.StoreId;
 import larkspur.replication.v1.Envelope;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class StoreContractTest {
     private Store store;
     private final SimulatedCluster cluster = new SimulatedCluster(
             simulation,
-            (_, stores) -> stores.place(new StoreId("s", 0), Assignment.founding(NODES), led -> {
+            (_, stores) -> stores.place(new GroupId("s", 0), Assignment.founding(NODES), led -> {
                 store = led;
                 return new Idler() {
                     @Override
@@ -103,7 +103,7 @@ class StoreContractTest {
         run(2000);
         simulation.network().heal();
         run(2000);
-        assertThat(cluster.stores(0).leadership(new StoreId("s", 0)).node()).isZero();
+        assertThat(cluster.stores(0).leadership(new GroupId("s", 0)).node()).isZero();
         assertThat(events).isEmpty();
         assertThat(store.get(KEY)).isNull();
         assertThatThrownBy(() -> cutOff.get(KEY)).hasMessageContaining("deposed");

@@ -24,7 +24,7 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Loop;
 import larkspur.replication.Assignment;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.rules.Call;
 import larkspur.rules.Subject;
@@ -36,6 +36,7 @@ import larkspur.saga.calls.Provider;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.shipping.Shipping;
 import larkspur.step.StepService;
@@ -48,7 +49,7 @@ import org.junit.jupiter.api.Test;
 /** The example beside the four real services, on three simulated nodes with the real runtime and Raft. */
 class LoyaltyTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
-    private static final StoreId GROUP = new StoreId("orders", 0);
+    private static final GroupId GROUP = new GroupId("orders", 0);
     private static final Duration MINUTE = Duration.ofMinutes(1);
 
     private record Doors(Requests<Request, Reply> orders, Requests<StringValue, UInt64Value> points) {}
@@ -170,12 +171,12 @@ class LoyaltyTest {
         }
 
         @Override
-        public StoreId groupOf(StoreId store) {
+        public GroupId groupOf(StoreId store) {
             return GROUP;
         }
 
         @Override
-        public List<Integer> nodesOf(StoreId group) {
+        public List<Integer> nodesOf(GroupId group) {
             return NODES;
         }
     }

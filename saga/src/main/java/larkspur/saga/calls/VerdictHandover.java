@@ -5,9 +5,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import larkspur.platform.Loop;
-import larkspur.replication.StoreId;
 import larkspur.saga.calls.Provider.Answer;
 import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.v1.Bequest;
 import larkspur.saga.v1.SagaMessage;
 

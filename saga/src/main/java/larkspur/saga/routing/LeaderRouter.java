@@ -6,9 +6,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import larkspur.platform.Network.Topic;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.replication.Stores.Leadership;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.saga.v1.Leader;
 import larkspur.saga.v1.SagaMessage;
@@ -24,8 +25,8 @@ public final class LeaderRouter {
     private final Stores stores;
     private final Placement placement;
     private final Receiver receiver;
-    private final Map<StoreId, Leadership> hearsay = new HashMap<>();
-    private final Set<StoreId> unanswered = new HashSet<>();
+    private final Map<GroupId, Leadership> hearsay = new HashMap<>();
+    private final Set<GroupId> unanswered = new HashSet<>();
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
 
     public LeaderRouter(Surroundings world, Stores stores, Placement placement, Receiver receiver) {
@@ -37,7 +38,7 @@ public final class LeaderRouter {
     }
 
     public Leadership leadership(StoreId store) {
-        StoreId group = placement.groupOf(store);
+        GroupId group = placement.groupOf(store);
         Leadership known = stores.leadership(group);
         Leadership heard = hearsay.get(group);
         if (known != null && (heard == null || known.term() >= heard.term())) {
@@ -88,7 +89,7 @@ public final class LeaderRouter {
         }
     }
 
-    private void hear(StoreId group, Leader leader) {
+    private void hear(GroupId group, Leader leader) {
         if (placement.nodesOf(group).contains(leader.getNode())) {
             Leadership news = new Leadership(leader.getNode(), leader.getTerm());
             hearsay.merge(group, news, (old, _) -> news.term() >= old.term() ? news : old);

@@ -1,15 +1,16 @@
 package larkspur.saga.routing;
 
 import java.util.List;
-import larkspur.replication.StoreId;
+import larkspur.replication.GroupId;
+import larkspur.saga.transactions.StoreId;
 
 /** Where the stores are. */
 public interface Placement {
     int shards();
 
     /** The Raft group that holds a service's store. It may hold other services' stores of that shard too, and never changes. */
-    StoreId groupOf(StoreId store);
+    GroupId groupOf(StoreId store);
 
     /** The nodes that hold a group's replicas, with the preferred leader first. They may change at any time. */
-    List<Integer> nodesOf(StoreId group);
+    List<Integer> nodesOf(GroupId group);
 }

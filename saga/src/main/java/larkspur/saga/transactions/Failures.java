@@ -2,7 +2,6 @@ package larkspur.saga.transactions;
 
 import java.time.Duration;
 import larkspur.platform.Loop;
-import larkspur.replication.StoreId;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -2,7 +2,6 @@ package larkspur.saga.transactions;
 
 import java.time.Duration;
 import java.util.function.Consumer;
-import larkspur.replication.StoreId;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
 import larkspur.rules.Rows;

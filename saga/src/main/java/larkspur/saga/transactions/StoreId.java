@@ -1,6 +1,6 @@
-package larkspur.replication;
+package larkspur.saga.transactions;
 
-/** Names one Raft group: one service's store in one shard. */
+/** Names one service's store in one shard. The placement says which Raft group holds it. */
 public record StoreId(String service, int shard) {
     @Override
     public String toString() {
