@@ -120,7 +120,8 @@ final class OrderEndpoints {
             budget.release(customer, heldBytes);
             switch (outcome) {
                 case Cluster.Answered answered -> answer(answered.reply());
-                case Cluster.Undecided undecided -> call.fail(Problem.of(undecided));
+                case Cluster.Undecided.OVERLOADED -> call.shed(Duration.ZERO);
+ case Cluster.Undecided undecided -> call.fail(Problem.of(undecided));
             }
         }
 

@@ -1,6 +1,10 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.nimbusds.jose.JOSEException;
+import java.security.MessageDigest;
+import org.jspecify.annotations.Nullable;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
@@ -24,6 +28,8 @@ final class Tokens {
 
     private final List<JWSVerifier> verifiers;
     private final InstantSource clock;
+ private byte[] lastToken = {};
+ private @Nullable JWTClaimsSet lastClaims;
 
     Tokens(List<String> keys, InstantSource clock) {
         this.verifiers = keys.stream().map(Tokens::verifier).toList();
@@ -37,7 +43,7 @@ final class Tokens {
 
     /** The customer that a valid token names. Throws a 401 for any other. */
     String customerOf(String token) {
-        JWTClaimsSet claims = signedClaims(token);
+        JWTClaimsSet claims = rememberedClaims(token);
         if (!claims.getAudience().contains(AUDIENCE)) {
             throw invalid("must have \"" + AUDIENCE + "\" as its aud");
         }
@@ -57,6 +63,16 @@ final class Tokens {
             throw invalid("is not valid yet");
         }
         return claims.getSubject();
+    }
+
+    /** Checking a signature costs several times what a read does, and a caller who floods the node sends one token throughout. */
+    private JWTClaimsSet rememberedClaims(String token) {
+        byte[] given = token.getBytes(ISO_8859_1);
+        if (lastClaims == null || !MessageDigest.isEqual(given, lastToken)) {
+            lastClaims = signedClaims(token);
+            lastToken = given;
+        }
+        return lastClaims;
     }
 
     private JWTClaimsSet signedClaims(String token) {

@@ -39,6 +39,7 @@ final class Caller extends ByteToMessageDecoder {
     private long activeSecond;
     private long progressSecond;
     private long sentBytesAtProgress;
+ private long sentBytesSweepBeforeLast;
 
     Caller(HttpServer server, Channel channel) {
         this.server = server;
@@ -106,6 +107,14 @@ final class Caller extends ByteToMessageDecoder {
         return heldBytes;
     }
 
+    /**
+     * What it holds beyond what it has taken in the last second or two. A busy storefront holds a tick's answers, which may be more
+     * than any one of many stalled callers does.
+     */
+    long arrearsBytes() {
+        return heldBytes - (outflow.sentBytes() - sentBytesSweepBeforeLast);
+    }
+
     /** Counts memory that is tied up for this caller, or with a negative number freed. It may close the connection. */
     void hold(long bytes) {
         if (bytes != 0 && channel.isOpen()) {
@@ -116,7 +125,8 @@ final class Caller extends ByteToMessageDecoder {
 
     void enforceTimeLimits() {
         long now = server.seconds();
-        holdUnsent();
+ holdUnsent();
+ sentBytesSweepBeforeLast = sentBytesAtProgress;
         if (heldBytes == 0 || outflow.sentBytes() != sentBytesAtProgress) {
             progressSecond = now;
             sentBytesAtProgress = outflow.sentBytes();

@@ -6,7 +6,7 @@ import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collections;
+
 import java.util.Comparator;
 import java.util.Date;
 import java.util.LinkedHashSet;
@@ -44,7 +44,8 @@ public final class HttpServer implements AutoCloseable {
     private final int maxConnections = Descriptors.forCallers();
     private final Channel listener;
     private long seconds;
-    private long heldBytes;
+    private long warnedAt = -1;
+ private long heldBytes;
     private LongConsumer onHeld = _ -> {};
     private AsciiString date = AsciiString.EMPTY_STRING;
     private boolean draining;
@@ -140,14 +141,20 @@ public final class HttpServer implements AutoCloseable {
         return date;
     }
 
-    /** Accounts for requests that are half read and answers that are unsent. Past the limit the largest holder loses. */
+    /** Accounts for requests that are half read and answers that are unsent. Past the limit the caller most in arrears loses. */
     void hold(long bytes) {
         heldBytes += bytes;
         onHeld.accept(bytes);
         if (bytes > 0 && heldBytes > MAX_HELD_BYTES) {
-            Caller largest = Collections.max(callers, Comparator.comparingLong(Caller::heldBytes));
-            LOG.warn("Closing {}, which ties up {} bytes", largest.channel.remoteAddress(), largest.heldBytes());
-            largest.outflow.abort();
+            Caller worst = callers.stream()
+                    .filter(caller -> caller.heldBytes() > 0)
+                    .max(Comparator.comparingLong(Caller::arrearsBytes))
+                    .orElseThrow();
+            if (warnedAt != seconds) {
+                warnedAt = seconds;
+                LOG.warn("Closing {}, which ties up {} bytes. Others may follow", worst.channel.remoteAddress(), worst.heldBytes());
+            }
+            worst.outflow.abort();
         }
     }
 
