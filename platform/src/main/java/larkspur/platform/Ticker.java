@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Ticker {
     /** The parts of a tick, in order. Nothing else runs between them. */
     public enum Phase {
+        /** Reads the sockets that are polled. */
+        READ,
         /** Starts work that should join this tick's commit. */
         WORK,
         /** Closes the entries that have gathered. */
@@ -58,6 +60,11 @@ public final class Ticker {
         for (Phase phase : PHASES) {
             requested.put(phase, new ArrayList<>());
         }
+    }
+
+    /** The period of the latest tick. */
+    public long periodNanos() {
+        return periodNanos;
     }
 
     /** Makes a job, which does nothing until it is requested. */

@@ -38,7 +38,7 @@ class TickerTest {
         }
         ticker.hurry();
         runFor(20);
-        assertThat(ran).containsExactly("WORK 0", "COMMIT 3", "FLUSH 3", "WORK 10", "SEAL 10", "APPLY 10");
+        assertThat(ran).containsExactly("WORK 0", "COMMIT 3", "FLUSH 3", "READ 10", "WORK 10", "SEAL 10", "APPLY 10");
     }
 
     @Test

@@ -39,7 +39,7 @@ final class Caller extends ByteToMessageDecoder {
     private long activeSecond;
     private long progressSecond;
     private long sentBytesAtProgress;
- private long sentBytesSweepBeforeLast;
+    private long sentBytesSweepBeforeLast;
 
     Caller(HttpServer server, Channel channel) {
         this.server = server;
@@ -125,8 +125,8 @@ final class Caller extends ByteToMessageDecoder {
 
     void enforceTimeLimits() {
         long now = server.seconds();
- holdUnsent();
- sentBytesSweepBeforeLast = sentBytesAtProgress;
+        holdUnsent();
+        sentBytesSweepBeforeLast = sentBytesAtProgress;
         if (heldBytes == 0 || outflow.sentBytes() != sentBytesAtProgress) {
             progressSecond = now;
             sentBytesAtProgress = outflow.sentBytes();

@@ -23,6 +23,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     private static final int REQUESTS_IN_A_TURN = 1000;
 
     private final Caller caller;
+    private final Inflow inflow;
     /** Those whose request has not ended, apart from the newest. */
     private final Chain<StreamExchange> reading = new Chain<>();
     /** Its body is nearly always the next frame, so it is timed and counted only if something else comes first. */
@@ -36,6 +37,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     Http2ServerConnection(Caller caller) {
         super(true, caller.channel, caller.outflow);
         this.caller = caller;
+        this.inflow = new Inflow(caller.server.loop, channel, 1);
     }
 
     /** The request that asked for an upgrade is handled once the client's preface has come. */
@@ -51,7 +53,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext ctx) {
-        channel.config().setAutoRead(channel.isWritable());
+        inflow.pause(!channel.isWritable());
         super.channelWritabilityChanged(ctx);
     }
 
@@ -63,8 +65,8 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
 
     /** The buffer in hand is still decoded. The next is read after other connections and timers have had their turn. */
     private void endTurn() {
-        channel.config().setAutoRead(false);
-        caller.server.loop.execute(() -> channel.config().setAutoRead(channel.isWritable()));
+        inflow.pause(true);
+        caller.server.loop.execute(() -> inflow.pause(!channel.isWritable()));
     }
 
     @Override

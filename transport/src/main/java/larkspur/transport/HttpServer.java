@@ -6,7 +6,6 @@ import io.netty.util.AsciiString;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
-
 import java.util.Comparator;
 import java.util.Date;
 import java.util.LinkedHashSet;
@@ -45,7 +44,7 @@ public final class HttpServer implements AutoCloseable {
     private final Channel listener;
     private long seconds;
     private long warnedAt = -1;
- private long heldBytes;
+    private long heldBytes;
     private LongConsumer onHeld = _ -> {};
     private AsciiString date = AsciiString.EMPTY_STRING;
     private boolean draining;
@@ -152,7 +151,10 @@ public final class HttpServer implements AutoCloseable {
                     .orElseThrow();
             if (warnedAt != seconds) {
                 warnedAt = seconds;
-                LOG.warn("Closing {}, which ties up {} bytes. Others may follow", worst.channel.remoteAddress(), worst.heldBytes());
+                LOG.warn(
+                        "Closing {}, which ties up {} bytes. Others may follow",
+                        worst.channel.remoteAddress(),
+                        worst.heldBytes());
             }
             worst.outflow.abort();
         }

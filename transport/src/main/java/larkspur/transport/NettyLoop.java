@@ -32,12 +32,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     private static final Duration CALM_LAG = Duration.ofMillis(2);
     private static final Duration TASK_SLICE = Duration.ofMillis(1);
+    /** With shorter ticks the node has little to do, and a poll would mostly find nothing. */
+    private static final Duration SHORTEST_POLLING_PERIOD = Duration.ofMillis(6);
+
     private static final int LAG_SMOOTHING = 8;
     private static final int EXIT_INTERNAL_ERROR = 70;
 
     private final EventLoopGroup group;
     private final EventLoop thread;
     private final Ticker ticker;
+    private final boolean polls;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
     private long lagNanos;
@@ -49,10 +53,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** Holds writes until the period has passed since the last flush, to share packets as a proxy would. */
     public NettyLoop(String threadName, Duration tickPeriod) {
-        this(threadName, () -> tickPeriod);
+        this(threadName, () -> tickPeriod, false);
     }
 
-    public NettyLoop(String threadName, Supplier<Duration> tickPeriod) {
+    /** A node's loop, whose input has no effect before the next tick, so that it may poll its busy sockets. */
+    public NettyLoop(String threadName, Pace pace) {
+        this(threadName, pace, true);
+    }
+
+    private NettyLoop(String threadName, Supplier<Duration> tickPeriod, boolean polls) {
+        this.polls = polls;
         group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), NioIoHandler.newFactory());
         thread = group.next();
         ticker = new Ticker(this, tickPeriod);
@@ -61,6 +71,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     public Ticker ticker() {
         return ticker;
+    }
+
+    /** A socket that wakes the loop twice within this time is polled from then on. Zero while none should be. */
+    long pollingPeriodNanos() {
+        return polls && ticker.periodNanos() >= SHORTEST_POLLING_PERIOD.toNanos() ? ticker.periodNanos() : 0;
     }
 
     /** How late timers run, smoothed over the last few probes. Read it on the loop. */

@@ -9,14 +9,18 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient.Version;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -269,6 +273,40 @@ class HttpServerTest {
             assertThat(closed).succeedsWithin(Duration.ofSeconds(Caller.STALLED_SECONDS - 10));
         }
         assertThat(talk(server, "HEAD / HTTP/1.0\r\n\r\n")).contains("200 OK");
+    }
+
+    @Test
+    void aCallerWhoTakesItsAnswersOutlastsManyWhoEachHoardLess() throws Exception {
+        HttpResponse hoarded = HttpResponse.of(200, "text/plain", new byte[1 << 20]);
+        HttpResponse large = HttpResponse.of(200, "text/plain", new byte[24 << 20]);
+        Semaphore answered = new Semaphore(0);
+        HttpHandler handler = exchange -> {
+            exchange.respond(exchange.request().path().equals("/") ? hoarded : large);
+            answered.release();
+        };
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        HttpServer server = new HttpServer(rig.loop, address, null, 1, handler, Duration.ofHours(1));
+        List<Socket> hoarders = new ArrayList<>();
+        try (var client = jdkClient(Version.HTTP_2)) {
+            var request = to(Rig.url(server).resolve("/large")).build();
+            for (int taken = 0; taken < 3; taken++) {
+                client.send(request, BodyHandlers.discarding());
+            }
+            while (hoarders.size() < 120) {
+                hoarders.add(Rig.connect(server.address().getPort()));
+                Frames frames = new Frames(hoarders.getLast());
+                frames.writePreface();
+                frames.write(Frames.HEADERS, Frames.WHOLE_REQUEST, 1, Frames.GET_ROOT);
+                frames.flush();
+            }
+            answered.acquire(3 + hoarders.size());
+
+            assertThat(client.send(request, BodyHandlers.ofByteArray()).body()).hasSameSizeAs(large.body());
+        } finally {
+            for (Socket hoarder : hoarders) {
+                hoarder.close();
+            }
+        }
     }
 
     @Test
