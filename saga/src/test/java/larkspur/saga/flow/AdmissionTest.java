@@ -18,6 +18,14 @@ class AdmissionTest {
     private int mostQueued;
 
     @Test
+    void aLittleTooMuchAsksNobodyToStayAwayForLong() {
+        offer(4, 2000);
+
+        assertThat(offer(6, 20_000)).isBetween(95_000, 110_000);
+        assertThat(admission.spell()).isZero();
+    }
+
+    @Test
     void tenTimesTooMuchNeitherIdlesNorBuriesTheNode() {
         offer(4, 2000);
         offer(50, 5000);
