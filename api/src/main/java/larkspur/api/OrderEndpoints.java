@@ -121,7 +121,7 @@ final class OrderEndpoints {
             switch (outcome) {
                 case Cluster.Answered answered -> answer(answered.reply());
                 case Cluster.Undecided.OVERLOADED -> call.shed(Duration.ZERO);
- case Cluster.Undecided undecided -> call.fail(Problem.of(undecided));
+                case Cluster.Undecided undecided -> call.fail(Problem.of(undecided));
             }
         }
 

@@ -3,18 +3,18 @@ package larkspur.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.nimbusds.jose.JOSEException;
-import java.security.MessageDigest;
-import org.jspecify.annotations.Nullable;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import java.security.MessageDigest;
 import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Verifies customers' tokens: JWTs that the storefront signs with HS256. No message quotes any part of one. */
 final class Tokens {
@@ -28,8 +28,8 @@ final class Tokens {
 
     private final List<JWSVerifier> verifiers;
     private final InstantSource clock;
- private byte[] lastToken = {};
- private @Nullable JWTClaimsSet lastClaims;
+    private byte[] lastToken = {};
+    private @Nullable JWTClaimsSet lastClaims;
 
     Tokens(List<String> keys, InstantSource clock) {
         this.verifiers = keys.stream().map(Tokens::verifier).toList();

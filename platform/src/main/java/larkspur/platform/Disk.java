@@ -35,6 +35,11 @@ public interface Disk {
             System.arraycopy(read(offset, length), 0, into, 0, length);
         }
 
+        /** Whether these bytes can probably be read without waiting for the disk. Only for a file that no longer changes. */
+        default boolean isCached(long offset, int length) {
+            return true;
+        }
+
         /** Writes all that remains of the buffer. Until the next sync, a loss of power may keep any part of it. */
         void write(long offset, ByteBuffer bytes);
 

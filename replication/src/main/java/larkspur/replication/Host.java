@@ -1,12 +1,17 @@
 package larkspur.replication;
 
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
 
 /** What the replicas on one node share. */
 final class Host {
+    /** On a network disk a read takes a millisecond, and a sale with nothing cached needs over a thousand a second. */
+    private static final int READERS = 4;
+
     final Machine machine;
     final Limits limits;
     final SharedLog log;
@@ -23,6 +28,8 @@ final class Host {
 
     boolean gatesHeld;
 
+    private final List<Worker> readers;
+    private int lastReader;
     private int replicas;
     private boolean leaving;
 
@@ -33,6 +40,14 @@ final class Host {
         this.commit = new GroupCommit(machine.ticker(), machine.network(), log);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");
+        this.readers =
+                Stream.generate(() -> worker(machine, "reads")).limit(READERS).toList();
+    }
+
+    /** Fetches rows that are not in the page cache. */
+    Worker nextReader() {
+        lastReader = (lastReader + 1) % READERS;
+        return readers.get(lastReader);
     }
 
     static Worker worker(Machine machine, String name) {

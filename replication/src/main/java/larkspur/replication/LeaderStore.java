@@ -8,12 +8,15 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import larkspur.replication.v1.Membership;
 import larkspur.storage.Draft;
 import larkspur.storage.Effect.Kind;
 import larkspur.storage.Key;
+import larkspur.storage.NotCached;
 import larkspur.storage.Position;
 import larkspur.storage.Rows;
+import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,7 @@ final class LeaderStore implements Store {
 
     private final Consensus consensus;
     private final Rows rows;
+    private final Supplier<Worker> readers;
     private final Draft draft;
     private final Runnable requestSeal;
     private final boolean coldStart;
@@ -39,7 +43,8 @@ final class LeaderStore implements Store {
     private boolean held;
     private boolean deposed;
 
-    LeaderStore(Consensus consensus, Rows rows, boolean coldStart, Runnable requestSeal) {
+    LeaderStore(Consensus consensus, Rows rows, Supplier<Worker> readers, boolean coldStart, Runnable requestSeal) {
+        this.readers = readers;
         this.coldStart = coldStart;
         this.consensus = consensus;
         this.rows = rows;
@@ -62,6 +67,24 @@ final class LeaderStore implements Store {
     public void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor) {
         requireTerm();
         draft.scan(Key.of(from), Key.of(to), visitor);
+    }
+
+    @Override
+    public boolean tryReading(Runnable reads, Runnable retry) {
+        rows.database().allowWaiting(false);
+        try {
+            reads.run();
+            return true;
+        } catch (NotCached miss) {
+            readers.get().run(miss::fetch, () -> {
+                if (!deposed) {
+                    retry.run();
+                }
+            });
+            return false;
+        } finally {
+            rows.database().allowWaiting(true);
+        }
     }
 
     @Override

@@ -290,7 +290,9 @@ final class Replica {
         }
         if (reign.awaitsStore() && rows.applied().term() == consensus.term()) {
             reign.serve(
-                    new LeaderStore(consensus, rows, !gate.hasStayedUp(), () -> host.commit.include(this)), onLeading);
+                    new LeaderStore(
+                            consensus, rows, host::nextReader, !gate.hasStayedUp(), () -> host.commit.include(this)),
+                    onLeading);
         }
     }
 

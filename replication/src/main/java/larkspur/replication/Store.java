@@ -23,6 +23,14 @@ public interface Store {
      */
     void scan(ByteString from, ByteString to, BiPredicate<ByteString, ByteString> visitor);
 
+    /**
+     * Runs code that reads this store, unless a row is not in the page cache. It is then cut short by an exception, which it must let
+     * pass, and the row is fetched off the loop. The retry runs afterwards, unless the term has ended.
+     *
+     * @return whether the code ran to its end
+     */
+    boolean tryReading(Runnable reads, Runnable retry);
+
     /** Writes a row that the caller knows to be absent. If it is deleted before a checkpoint, it never reaches a file. */
     void insert(ByteString key, ByteString value);
 

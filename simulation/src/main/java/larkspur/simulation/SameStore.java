@@ -24,6 +24,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean tryReading(Runnable reads, Runnable retry) {
+        return inner.tryReading(reads, retry);
+    }
+
+    @Override
     public void insert(ByteString key, ByteString value) {
         inner.insert(key, value);
     }

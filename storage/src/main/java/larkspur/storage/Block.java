@@ -2,6 +2,7 @@ package larkspur.storage;
 
 import java.nio.ByteBuffer;
 import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
@@ -22,8 +23,13 @@ final class Block {
     private static final int ROOM = 2 * USUAL_BYTES;
 
     final EffectReader row = new EffectReader();
+    private final BlockPool pool;
     private byte[] stored = new byte[ROOM];
     private byte[] rows = new byte[ROOM];
+
+    Block(BlockPool pool) {
+        this.pool = pool;
+    }
 
     static int mostStoredBytes(int rowBytes) {
         return Integer.BYTES + COMPRESSOR.maxCompressedLength(rowBytes) + Sealed.CHECKSUM_BYTES;
@@ -39,6 +45,9 @@ final class Block {
 
     /** Leaves {@link #row} before the first row. */
     void load(Disk.File file, long offset, int length, String path) {
+        if (!pool.mayWait && !file.isCached(offset, length)) {
+            throw new NotCached(() -> fetch(file, offset, length));
+        }
         stored = withRoom(stored, length);
         file.read(offset, stored, length);
         ByteBuffer packed = Sealed.check(stored, length, path);
@@ -46,6 +55,14 @@ final class Block {
         rows = withRoom(rows, rowBytes);
         DECOMPRESSOR.decompress(stored, packed.position(), packed.remaining(), rows, 0, rowBytes);
         row.over(rows, 0, rowBytes);
+    }
+
+    private static void fetch(Disk.File file, long offset, int length) {
+        try {
+            file.read(offset, length);
+        } catch (StorageFailure _) {
+            // A merge may have closed the file. If the disk is at fault, the read that waits for it will say so.
+        }
     }
 
     /** An array that grew for a large row is given up at the next usual block. */

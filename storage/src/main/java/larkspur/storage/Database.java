@@ -15,6 +15,9 @@ public interface Database extends AutoCloseable {
     /** A cursor that ends before {@code to}, and is never sent before {@code from}. */
     Cursor cursor(Key from, Key to);
 
+    /** While it is not allowed, a read that would wait for the disk throws {@link NotCached}. */
+    void allowWaiting(boolean allowed);
+
     /** The last entry that has been written. */
     Position checkpoint();
 

@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import java.util.Deque;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +11,16 @@ final class FileCursor {
 
     private final SortedFile file;
     private final @Nullable Key to;
-    private final Deque<Block> spareBlocks;
+    private final BlockPool blocks;
     private @Nullable Block block;
     private int sectionNumber;
     private int blockNumber;
 
-    FileCursor(SortedFile file, int age, @Nullable Key to, Deque<Block> spareBlocks) {
+    FileCursor(SortedFile file, int age, @Nullable Key to, BlockPool blocks) {
         this.file = file;
         this.age = age;
         this.to = to;
-        this.spareBlocks = spareBlocks;
+        this.blocks = blocks;
     }
 
     /** The current row, after a move that returned true. */
@@ -69,7 +68,7 @@ final class FileCursor {
             return false;
         }
         if (block == null) {
-            block = spareBlocks.isEmpty() ? new Block() : spareBlocks.pop();
+            block = blocks.take();
         }
         blockNumber = number;
         file.load(section, number, block);
@@ -79,7 +78,7 @@ final class FileCursor {
     /** Gives its block back. A seek may follow. */
     void release() {
         if (block != null) {
-            spareBlocks.push(block);
+            blocks.giveBack(block);
             block = null;
         }
     }

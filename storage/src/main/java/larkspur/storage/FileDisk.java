@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -162,7 +163,38 @@ public final class FileDisk implements Disk, AutoCloseable {
         T run() throws IOException;
     }
 
-    private record OpenFile(Path path, FileChannel channel) implements File {
+    private static final class OpenFile implements File {
+        private final Path path;
+        private final FileChannel channel;
+
+        /** Only for asking the kernel which pages it has. Reading through it would turn a disk's error into a crash. */
+        private volatile @Nullable Mapping mapping;
+
+        private record Mapping(java.lang.foreign.Arena lifetime, MemorySegment pages) {}
+
+        OpenFile(Path path, FileChannel channel) {
+            this.path = path;
+            this.channel = channel;
+        }
+
+        @Override
+        public boolean isCached(long offset, int length) {
+            Mapping mapped = mapping;
+            if (mapped == null) {
+                var lifetime = java.lang.foreign.Arena.ofShared();
+                mapped = new Mapping(
+                        lifetime,
+                        attempt(
+                                "map",
+                                path,
+                                () -> channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), lifetime)));
+                mapping = mapped;
+            }
+            // A file that has been cut short must be read, which reports the damage.
+            return offset + length > mapped.pages.byteSize()
+                    || mapped.pages.asSlice(offset, length).isLoaded();
+        }
+
         @Override
         public long size() {
             return attempt("measure", path, channel::size);
@@ -209,6 +241,11 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void close() {
+            Mapping mapped = mapping;
+            mapping = null;
+            if (mapped != null) {
+                mapped.lifetime.close();
+            }
             attempt("close", path, () -> {
                 channel.close();
                 return this;

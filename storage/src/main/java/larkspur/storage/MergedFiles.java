@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,7 @@ final class MergedFiles implements AutoCloseable {
     private final List<SortedFile> files;
     private final @Nullable Key to;
     private final OptionalLong prefixHash;
-    private final Deque<Block> spareBlocks;
+    private final BlockPool blocks;
     private final boolean hasRanges;
 
     /** The first {@code live} have a row, and are newest first. */
@@ -22,10 +21,10 @@ final class MergedFiles implements AutoCloseable {
     private int current;
 
     /** The files are newest first. Without {@code to}, it walks all their tables. */
-    MergedFiles(List<SortedFile> files, Key from, @Nullable Key to, Deque<Block> spareBlocks) {
+    MergedFiles(List<SortedFile> files, Key from, @Nullable Key to, BlockPool blocks) {
         this.files = files;
         this.to = to;
-        this.spareBlocks = spareBlocks;
+        this.blocks = blocks;
         this.prefixHash = to != null && from.sharesPrefix(to)
                 ? OptionalLong.of(BloomFilter.prefixHash(from))
                 : OptionalLong.empty();
@@ -47,7 +46,7 @@ final class MergedFiles implements AutoCloseable {
         close();
         long head = from.head();
         for (int age = 0; age < files.size(); age++) {
-            FileCursor cursor = new FileCursor(files.get(age), age, to, spareBlocks);
+            FileCursor cursor = new FileCursor(files.get(age), age, to, blocks);
             cursors[live++] = cursor;
             moved(live - 1, cursor.seek(from, head, prefixHash));
         }

@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +90,7 @@ final class Merger {
             }
         }
         Pace pace = new Pace(PARTS_OF_A_CORE);
-        try (MergedFiles rows = new MergedFiles(inputs, LEAST_KEY, null, new ArrayDeque<>())) {
+        try (MergedFiles rows = new MergedFiles(inputs, LEAST_KEY, null, new BlockPool())) {
             for (boolean more = rows.seek(LEAST_KEY); more; more = rows.next()) {
                 if (stopped) {
                     throw new CancellationException();

@@ -1,8 +1,6 @@
 package larkspur.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -19,8 +17,8 @@ final class SortedDatabase implements Database {
 
     // Only the loop uses these.
     private final FilterPrefetch prefetch = new FilterPrefetch();
-    private final Block block = new Block();
-    private final Deque<Block> spareBlocks = new ArrayDeque<>();
+    private final BlockPool blocks = new BlockPool();
+    private final Block block = blocks.take();
 
     SortedDatabase(FileSet files, Executor merges, Runnable onDamage) {
         this.files = files;
@@ -58,7 +56,12 @@ final class SortedDatabase implements Database {
         if (from.sharesPrefix(to)) {
             prefetch.run(newestFirst, from, BloomFilter.prefixHash(from));
         }
-        return new LiveRows(new MergedFiles(newestFirst, from, to, spareBlocks));
+        return new LiveRows(new MergedFiles(newestFirst, from, to, blocks));
+    }
+
+    @Override
+    public void allowWaiting(boolean allowed) {
+        blocks.mayWait = allowed;
     }
 
     @Override

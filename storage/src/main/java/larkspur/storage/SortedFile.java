@@ -133,7 +133,7 @@ final class SortedFile implements AutoCloseable {
     }
 
     void verify() {
-        Block block = new Block();
+        Block block = new BlockPool().take();
         for (Section section : sections) {
             for (int number = 0; number < section.place.blocks(); number++) {
                 load(section, number, block);

@@ -16,6 +16,7 @@ import larkspur.storage.Database;
 import larkspur.storage.Effect;
 import larkspur.storage.Effects;
 import larkspur.storage.Key;
+import larkspur.storage.NotCached;
 import larkspur.storage.Position;
 import org.jspecify.annotations.Nullable;
 
@@ -78,10 +79,14 @@ public final class MemoryEngine implements Database.Engine {
     }
 
     private final class MemoryDatabase implements Database {
+        private static final int READS_TO_A_MISS = 8;
+
         private final String folder;
         private final NavigableMap<Key, ByteString> rows = new TreeMap<>();
         private Position checkpoint = Position.START;
         private boolean closed;
+        private boolean mayWait = true;
+        private int hurriedReads;
 
         MemoryDatabase(String folder) {
             this.folder = folder;
@@ -97,12 +102,25 @@ public final class MemoryEngine implements Database.Engine {
 
         @Override
         public @Nullable ByteString get(Key key) {
+            missSometimes();
             return rows().get(key);
         }
 
         @Override
         public Cursor cursor(Key from, Key to) {
+            missSometimes();
             return new MapCursor(rows().subMap(from, true, to, false));
+        }
+
+        @Override
+        public void allowWaiting(boolean allowed) {
+            mayWait = allowed;
+        }
+
+        private void missSometimes() {
+            if (!mayWait && !rows.isEmpty() && ++hurriedReads % READS_TO_A_MISS == 0) {
+                throw new NotCached(() -> {});
+            }
         }
 
         @Override

@@ -37,6 +37,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** An allowance for the question, the watch and the timer of a request that waits for a change. */
     private static final int WAIT_BYTES = 768;
 
+    /** A page of orders lies in a block or two of each of a dozen files. After this many, the request reads on the loop. */
+    private static final int MOST_FETCHES = 32;
+
     private final Loop loop;
     private final MemoryBudget budget;
     private final ReadRate rate;
@@ -112,6 +115,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private final String reader;
         private Loop.@Nullable Timer timer;
         private int heldBytes;
+        private int fetches;
 
         Visit(ServiceStore store, Q request, int term, long waitNanos, Requester<R> requester) {
             this.store = store;
@@ -127,6 +131,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         public void run() {
             if (timer != null) {
                 timer.cancel();
+                timer = null;
                 waitingCount--;
                 release();
             }
@@ -135,9 +140,21 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
             if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
-            } else if (store.attempt(this::answer) != null) {
+            } else if (attempt() != null) {
                 requester.trouble(Trouble.FAILED);
             }
+        }
+
+        /** An operator's request is rare, and may read far more than it would pay to fetch block by block. */
+        private @Nullable RuntimeException attempt() {
+            return fetches < MOST_FETCHES && (!reader.isEmpty() || service.isSheddable(request))
+                    ? store.attemptWithoutWaiting(this::answer, this::retry)
+                    : store.attempt(this::answer);
+        }
+
+        private void retry() {
+            fetches++;
+            store.backpressureOn(service.weightOf(request)).whenRoom(this);
         }
 
         private void answer(OpenTransaction tx) {

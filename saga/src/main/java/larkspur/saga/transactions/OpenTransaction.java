@@ -77,6 +77,13 @@ public final class OpenTransaction implements Transaction {
         this.store = store;
     }
 
+    /** Forgets all that the rule has decided so far. */
+    void drop() {
+        firstWrite = null;
+        states = null;
+        afterWrites = List.of();
+    }
+
     void apply() {
         for (Write<?> write = firstWrite; write != null; write = write.next) {
             write.apply(store.rows());

@@ -79,6 +79,15 @@ public final class ServiceStore {
         return null;
     }
 
+    /** The same, but a rule that would wait for the disk is dropped, and the retry runs once its row has been fetched. */
+    public @Nullable RuntimeException attemptWithoutWaiting(Consumer<OpenTransaction> rule, Runnable retry) {
+        return attempt(transaction -> {
+            if (!group.store().tryReading(() -> rule.accept(transaction), retry)) {
+                transaction.drop();
+            }
+        });
+    }
+
     /** Writes the cells and the header into the entry that holds the rest of their transactions. */
     public void seal() {
         rows.seal();

@@ -1,0 +1,45 @@
+package larkspur.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.google.protobuf.ByteString;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class UncachedReadsTest {
+    private static final Key KEY = Key.of(ByteString.copyFromUtf8("an order"));
+    private static final ByteString VALUE = ByteString.copyFromUtf8("a teapot");
+
+    @TempDir
+    private Path root;
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void aReadThatMayNotWaitIsCutShortUntilItsBlockHasBeenFetched() throws Exception {
+        try (FileDisk disk = new FileDisk(root);
+                Database database = new SortedEngine(disk, Runnable::run).open("rows", () -> {})) {
+            database.write(Stream.of(new Effect(Effect.Kind.INSERT, KEY, VALUE)), new Position(1, 1));
+            assumeTrue(!Files.getFileStore(root).type().equals("tmpfs"), "nothing leaves this file system's cache");
+            for (String name : disk.list("rows")) {
+                Process evict = new ProcessBuilder(
+                                "dd", "if=" + root.resolve("rows").resolve(name), "iflag=nocache", "count=0")
+                        .start();
+                assertThat(evict.waitFor()).isZero();
+            }
+            database.allowWaiting(false);
+
+            NotCached miss = catchThrowableOfType(NotCached.class, () -> database.get(KEY));
+            assertThat(miss).isNotNull();
+            miss.fetch();
+
+            assertThat(database.get(KEY)).isEqualTo(VALUE);
+        }
+    }
+}
