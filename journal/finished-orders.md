@@ -66,9 +66,7 @@ other parts fell by 7% on their own. What is left is mostly one miss in a hash t
 
 ## What remains
 
-- **A read that misses the page cache still stops the loop.** A node answers about 625 lists a second in a sale, so with nothing cached it would wait for a seventh of
-  its time on this disk, and longer on a slower one. A node reads only the shards that it leads, which is 0.5 GB after one sale and 1 GB after two, but its other replicas
-  and its log compete for the cache. No run had less memory than data. Reading off the loop needs transactions that can wait for a row.
+- A read that misses the page cache stopped the loop, until [shoppers' reads were taken off it](uncached-reads.md).
 - Indexes grow with the stores: 130 MB for a node's 15 million orders.
 - Converting a shard of 2.5 million orders from RocksDB took 10 s, and a node converts its shards in turn. A cluster of release 0.1.0 that was killed after
   105,000 orders passed `verify` once converted.
