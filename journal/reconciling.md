@@ -75,7 +75,7 @@ node has stood still for a second now goes back to its queue, and counts against
   again, and confirmed it. See the next section.
 - **Seed 7222 was stuck at payment in the copy**, and had been authorized since, on a hold that then expired. Only a live hold counted as proof of a forgotten replay, because a void
   of an expired hold says `nothing` and so leaves it in the ledger. The operator's replay adopted the dead hold and was stuck again. A hold with no void after it now counts too.
-  If it was voided as well, intake can't tell it from one that the copy knew, and the order still needs a second replay. No seed has shown that.
+  If it was voided as well, intake can't tell it from one that the copy knew, and the order needed a second replay. I left that, since no seed had shown it. [Longer sweeps did](#what-60000-seeds-added).
 - Seeds 8679 and 8951 were [the simulation's own faults](changed-tests.md#two-faults-of-the-simulation).
 
 ## News that is older than the restore
@@ -102,3 +102,23 @@ operator would have had to replay captures that were about to succeed. Now the a
 
 Its test found a second fault. The sweep of dead letters ran once after a cold start, so an order that was parked later, and whose look-up then failed, stayed
 unchecked until somebody read it. Such a letter now starts the sweep again.
+
+## What 60,000 seeds added
+
+Ten thousand seeds passed, and I took the rules to be sound. The first 60,000 of a longer sweep had 18 failures, or one in 3,300. I read seven of their stories, and the fixes for those cured ten more.
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 63356, 82128, 68941 | A booking was in doubt when its order got stuck. The replay began by voiding a hold that was good but near its end, and the booking executed in the moment before the new one. That breaks P19 | A live hold stays while a warehouse call is in doubt, and a key in doubt is closed before its call can expire |
+| 36208, 9013 | After a restore, a replay at payment adopted a hold that had been voided since the copy, and stock parked the order again | A replay that has made no hold renews it when a step finds it gone |
+| 61381 | Stock's news overtook payment's, so intake did not know the expiry when it decided not to renew | The same |
+| 45740 | A node was declared gone although an earlier target had let the leader begin to remove another voter. The shard never had a leader again | The map remembers which members any target since the last recorded change has left out |
+| 32324, 62210, 84312 | [Faults of the simulation](changed-tests.md#a-thawed-build-and-a-forgotten-replay) | |
+
+My first idea for the second row was to have intake predict, from its look-up, whether payment would adopt a dead hold. It can't tell a void that the copy knew from one that it didn't.
+Asking for one renewal when the step reports the fact needs no prediction, and covers the third row too. The permission is dropped by any cold start, because an old copy of a replaying
+order may predate its cancellation, and a renewal would then revive it.
+
+The next sweep found a wrong status that the first had missed. In seed 46286 a renewal's authorization was in doubt, and all replicas restarted before its void went out. The look-up
+showed only the first, expired hold, so the void was aimed at that one instead. The late authorization then executed, and the order read `hold: none` with a live hold. A void now keeps
+its aim if that is later than every hold in the ledger and none is live. Seed 77741 caught a mistake in my own fix, which warned of a cancellation after a plain power cut.

@@ -124,6 +124,29 @@ class HoldExpiryTest {
         });
     }
 
+    /** The booking may execute at any moment until its key is closed, and must not find the card without a hold. */
+    @Test
+    void aReplayLeavesALiveHoldAloneWhileABookingIsInDoubt() {
+        Shop.run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':1800}");
+            shop.world.providers.put(
+                    WAREHOUSE,
+                    "faults",
+                    "[{'fault':'lose_reply','operation':'book'},{'fault':'refuse','operation':'lookup'}]");
+            List<Exchange> orders = shop.place(1);
+            shop.idle(120);
+            assertThat(shop.read(orders)).extracting(SeenOrder::getStatus).containsExactly("stuck");
+
+            replay(shop, orders);
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book");
+            shop.heal();
+            shop.idle(30);
+            shop.post("/v1/replays", "{}");
+            shop.idle(30);
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+        });
+    }
+
     private static void run(Consumer<Shop> script) {
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), ORDERS + 1), Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");

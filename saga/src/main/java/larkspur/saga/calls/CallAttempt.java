@@ -83,10 +83,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             leave(Result.UNUSED, () -> dispatcher.putBack(task));
         } else if (dispatcher.needsReconciling(task.call)) {
             lookUp.run(task.subject, this::lookUpOwn);
-        } else if (dispatcher.isExpired(task.call)) {
-            leave(Result.UNUSED, this::expire);
         } else if (task.call.inDoubt()) {
             dispatcher.inherited().await(task.place.number(), this::resolve);
+        } else if (dispatcher.hasExpired(task)) {
+            leave(Result.UNUSED, this::expire);
+
         } else {
             stage = Stage.SENT;
             permit.sent();

@@ -151,9 +151,13 @@ public final class Dispatcher {
         return call.incarnation() != store.header().incarnation();
     }
 
-    boolean isExpired(Call call) {
+    /** A call that needs reconciling may have succeeded long ago, and one in doubt may yet. Neither expires before that is known. */
+    boolean hasExpired(Task task) {
+        Call call = task.call;
         return call.deadline() != 0
-                && call.deadline() <= store.world().wallClock().millis();
+                && call.deadline() <= store.world().wallClock().millis()
+                && !call.inDoubt()
+                && !needsReconciling(call);
     }
 
     void answered(Call call) {
@@ -341,11 +345,6 @@ public final class Dispatcher {
             }
         }
         return any;
-    }
-
-    /** A call that needs reconciling may have succeeded long ago, so it is neither expired nor spent. */
-    private boolean hasExpired(Task task) {
-        return isExpired(task.call) && !needsReconciling(task.call);
     }
 
     private boolean wasSpent(Task task, long millisAgo) {

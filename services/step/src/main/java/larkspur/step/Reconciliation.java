@@ -57,7 +57,12 @@ final class Reconciliation {
         if (call.operation() != effect.undo) {
             return madeOrDue(ledger.capture(), latest);
         }
+        if (effect == Effect.HOLD && !isHoldLive() && isAfterLatestHold(aim)) {
+            // That authorization may still be on its way, and only a void that names it can stop it.
+            return new Due(request);
+        }
         if (ended) {
+
             return madeOrDue(ledger.undone(effect), latest);
         }
         boolean overtaken = ledger.capture().isPresent() || (isHoldLive() && !latest.equals(request));
@@ -77,9 +82,8 @@ final class Reconciliation {
         Ledger unknown = isHoldLive()
                 ? ledger
                 : ledger.only(verdict -> verdict.getKey().equals(call.key().text(orderId, effect.operation))
-                        || CallKey.parse(verdict.getKey(), orderId, effect.operation)
-                                        .tries()
-                                >= call.key().tries());
+                        || triesOf(verdict.getKey()) >= call.key().tries());
+
         return madeOrDue(
                 unknown.outcome(effect)
                         .map(verdict -> verdict.toBuilder()
@@ -92,6 +96,16 @@ final class Reconciliation {
         return ledger.isCalledOff()
                 ? new Ended(ledger.isRenewalDeclined())
                 : madeOrDue(ledger.outcome(effect), request.withHoldUntil(ledger.holdExpiresAt()));
+    }
+
+    private boolean isAfterLatestHold(String key) {
+        return ledger.made(effect)
+                .filter(hold -> triesOf(hold.getKey()) < triesOf(key))
+                .isPresent();
+    }
+
+    private int triesOf(String key) {
+        return CallKey.parse(key, orderId, effect.operation).tries();
     }
 
     private boolean isHoldLive() {

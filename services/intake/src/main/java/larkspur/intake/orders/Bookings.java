@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import java.util.List;
 import java.util.Objects;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent.OrderConfirmed;
@@ -33,15 +34,18 @@ final class Bookings {
         long expiresAt = setAside ? order.state().holdExpiresAt : booked.holdExpiresAt();
         if (setAside && Reconciler.isBehind(order)) {
             awaitLookUp(order, news);
-        } else if (Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
+        } else if (!Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
+            confirm(order, booked);
+        } else if (Replays.mayRenew(order)) {
+            order.change(state -> Progress.reach(order, state, Step.SHIPPING));
+            Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
+        } else {
             order.change(state -> state.holdExpiresAt = expiresAt);
             parkBooking(order, news, Holds.reasonToPark(expiresAt), Holds.errorToPark(expiresAt));
             if (expiresAt == Holds.GONE) {
                 // Now that it is stuck, a look-up may end it.
                 Reconciler.doubt(order);
             }
-        } else {
-            confirm(order, booked);
         }
     }
 

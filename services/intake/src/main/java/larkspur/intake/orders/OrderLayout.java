@@ -61,7 +61,8 @@ enum OrderLayout implements Layout<OrderState> {
         record.flag(order.dismissed)
                 .flag(order.unverified)
                 .flag(order.reconciled)
-                .flag(order.parkedClean);
+                .flag(order.parkedClean)
+                .flag(order.mayRenew);
         record.text(order.trackingNumber).bytes(order.keyDigest).number(order.history.length);
         for (long entry : order.history) {
             record.number(entry);
@@ -97,6 +98,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.unverified = record.flag();
         order.reconciled = record.flag();
         order.parkedClean = record.flag();
+        order.mayRenew = record.flag();
         order.trackingNumber = record.text();
         order.keyDigest = record.bytes();
         order.history =
@@ -151,6 +153,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.nextAttemptAt = open.getNextAttemptAt();
         order.reconciled = open.getReconciled();
         order.parkedClean = open.getParkedClean();
+        order.mayRenew = open.getMayRenew();
         order.afterRenewal = open.getAfterRenewalList();
         order.eventsAfterRenewal = open.getEventsAfterRenewalList();
         return order;
@@ -194,6 +197,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .setNextAttemptAt(order.nextAttemptAt)
                     .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
+                    .setMayRenew(order.mayRenew)
                     .addAllAfterRenewal(order.afterRenewal)
                     .addAllEventsAfterRenewal(order.eventsAfterRenewal));
         }

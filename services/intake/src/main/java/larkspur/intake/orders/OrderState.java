@@ -82,6 +82,9 @@ final class OrderState implements Cloneable {
     /** The step at which it was last parked had no call that may have taken effect. */
     boolean parkedClean;
 
+    /** An operator's replay is under way, and has neither made nor renewed a hold yet. */
+    boolean mayRenew;
+
     boolean isFinal() {
         return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
     }
@@ -137,6 +140,7 @@ final class OrderState implements Cloneable {
         eventsAfterRenewal = List.of();
         reconciled = false;
         parkedClean = false;
+        mayRenew = false;
         if (!hasHoldThatMayLapse()) {
             holdExpiresAt = 0;
         }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import larkspur.events.Events;
+import larkspur.events.Holds;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.FoundCalledOff;
@@ -144,8 +145,12 @@ public final class Progress {
     private static void authorized(StoredOrder order, PaymentAuthorized authorized) {
         order.change(state -> {
             History.stepEnded(state, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
-            if (state.hold == Hold.UNKNOWN) {
+            if (state.hold == Hold.UNKNOWN && !state.isRenewing()) {
                 state.hold = Hold.HELD;
+            }
+            if (state.step == Step.PAYMENT
+                    && !Holds.hasExpired(authorized.holdExpiresAt(), order.tx().wallMillis())) {
+                state.mayRenew = false;
             }
             // An expiry that is known already came from a renewal or a look-up, and is newer.
             if (state.holdExpiresAt == 0) {
@@ -222,6 +227,13 @@ public final class Progress {
     }
 
     private static void parked(StoredOrder order, StepParked parked) {
+        if (parked.step() != Step.PAYMENT
+                && Holds.isBlamed(parked.reason(), parked.error())
+                && Replays.mayRenew(order)) {
+            order.change(state -> reach(order, state, parked.step()));
+            Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());
+            return;
+        }
         order.change(state -> {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), true);
             reach(order, state, parked.step());
@@ -267,6 +279,7 @@ public final class Progress {
             state.reason = reason;
             state.nextAttemptAt = 0;
             state.parkedClean = false;
+            state.mayRenew = false;
         }
     }
 }

@@ -119,7 +119,10 @@ public final class Reconciler {
             return;
         }
         boolean stuck = order.state().status == Status.STUCK;
-        boolean voidIsNews = order.state().step != Step.PAYMENT
+        // Payment itself voids a hold that it is unsure of, in this attempt or in one before a replay.
+        boolean mayBeOwnVoid =
+                order.state().step == Step.PAYMENT && (!order.state().parkedClean || order.state().replays > 0);
+        boolean voidIsNews = !mayBeOwnVoid
                 && !order.state().isRenewing()
                 && order.state().holdExpiresAt != Holds.GONE
                 && ledger.undone(Effect.HOLD).isPresent();
@@ -130,6 +133,7 @@ public final class Reconciler {
             // Only a confirmed order may say what became of its capture, and this one is not confirmed here yet.
             state.unverified = !state.isFinal() && ledger.wasConfirmed();
             state.incarnation = order.tx().incarnation();
+            state.mayRenew = false;
             state.reconciled |= !ledger.verdicts().isEmpty();
             if (!state.isFinal() && state.step != Step.PAYMENT) {
                 // The hold of an order that has been called off is as good as voided.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent.Replayed;
@@ -25,9 +26,11 @@ import larkspur.rules.v1.Envelope;
 
 /**
  * Takes up all that an order has parked. If it would go on to reserve, book or confirm on a hold that is running out, payment
- * first renews that, and the rest of the replay waits in the order's state.
+ * first renews that, and the rest of the replay waits in the order's state. A replay that finds out only later renews it then.
  */
 final class Replays {
+    private static final Letter RENEWAL = DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true);
+
     private Replays() {}
 
     /** @param mayRenew false if the replay only retraces one that the providers have already seen */
@@ -57,10 +60,12 @@ final class Replays {
             if (stuck) {
                 state.status = Status.REPLAYING;
                 state.replays++;
+                // After a restore, payment may take up a hold that it had forgotten instead of making one.
+                state.mayRenew = mayRenew && !renew && (state.step != Step.PAYMENT || state.reconciled);
                 Attempts.restart(order.tx(), state);
             }
             if (renew) {
-                letters.put(Step.PAYMENT, DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true));
+                letters.put(Step.PAYMENT, RENEWAL);
                 state.afterRenewal = List.copyOf(letters.values());
                 state.eventsAfterRenewal =
                         own.stream().map(Envelope::toByteString).toList();
@@ -71,6 +76,23 @@ final class Replays {
         });
         own.forEach(order.tx()::redeliver);
         letters.values().forEach(letter -> announce(order, letter.getStep(), stuck && letter.getForward(), false));
+    }
+
+    /** Whether a step that finds the hold gone gets a new one. An old copy of the order may predate its cancellation. */
+    static boolean mayRenew(StoredOrder order) {
+        return order.state().mayRenew && order.state().letters.isEmpty() && !Reconciler.isBehind(order);
+    }
+
+    /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
+    static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
+        order.change(state -> {
+            state.mayRenew = false;
+            state.afterRenewal =
+                    Stream.concat(Stream.of(RENEWAL), parked.stream()).toList();
+            state.eventsAfterRenewal = own.stream().map(Envelope::toByteString).toList();
+            showAhead(state, Step.PAYMENT, true);
+        });
+        announce(order, Step.PAYMENT, true, false);
     }
 
     static void renewed(StoredOrder order, long holdExpiresAt) {
@@ -104,8 +126,14 @@ final class Replays {
             return false;
         }
         // A step's news may have overtaken payment's, which names the expiry.
-        return onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED)
-                || Holds.needsRenewal(order.state().holdExpiresAt, order.tx().wallMillis());
+        if (onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED)) {
+            return true;
+        }
+        long expiresAt = order.state().holdExpiresAt;
+        long now = order.tx().wallMillis();
+        // A call in doubt may yet execute, so a hold that is still good must stand until its key has been closed.
+        boolean inDoubt = !onHold.isEmpty() && !order.state().parkedClean;
+        return inDoubt ? Holds.hasExpired(expiresAt, now) : Holds.needsRenewal(expiresAt, now);
     }
 
     private static void announce(StoredOrder order, Step step, boolean resume, boolean renewed) {
