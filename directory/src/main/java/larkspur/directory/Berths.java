@@ -33,12 +33,23 @@ public final class Berths {
                 .toList();
     }
 
+    /** Whether the group may have removed this member without the map's knowledge, under this target or an earlier one. */
+    static boolean mayHaveLeft(Berth berth, int node) {
+        return !berth.getTargetList().contains(node)
+                || (berth.getRecorded().getPlan() < berth.getPlan()
+                        && berth.getLeftOutList().contains(node));
+    }
+
     static Berth.Builder retarget(Berth berth, List<Integer> target, long plan) {
         List<Integer> dropped = Stream.concat(stillDropped(berth).stream(), berth.getTargetList().stream())
                 .filter(node -> !target.contains(node) && !Memberships.includes(berth.getRecorded(), node))
                 .distinct()
                 .toList();
+        List<Integer> leftOut =
+                nodesOf(berth).stream().filter(node -> mayHaveLeft(berth, node)).toList();
         return berth.toBuilder()
+                .clearLeftOut()
+                .addAllLeftOut(leftOut)
                 .clearTarget()
                 .addAllTarget(target)
                 .setPlan(plan)

@@ -96,7 +96,7 @@ final class Commands {
     /** The map trails the group, which may already have removed the voters that its target leaves out. */
     private static boolean keepsMajority(Atlas atlas, Berth berth, int node) {
         List<Integer> voters = berth.getRecorded().getVotersList().stream()
-                .filter(voter -> voter == node || berth.getTargetList().contains(voter))
+                .filter(voter -> voter == node || !Berths.mayHaveLeft(berth, voter))
                 .toList();
         long left = voters.stream()
                 .filter(voter -> voter != node && atlas.stateOf(voter) != Seat.State.GONE)
