@@ -42,6 +42,7 @@ final class Clients {
     private final IntFunction<HttpClient> dial;
     private final Map<Integer, HttpClient> connections = new HashMap<>();
     private final List<Exchange> history = new ArrayList<>();
+    private final List<Exchange> acceptedReplays = new ArrayList<>();
     private final Map<String, SeenOrder> latest = new LinkedHashMap<>();
 
     Clients(Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet) {
@@ -88,8 +89,15 @@ final class Clients {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
             }
+            if (verb.equals("replay") && answered.getHttpStatus() == 202) {
+                acceptedReplays.add(answered);
+            }
             then.accept(answered);
         });
+    }
+
+    List<Exchange> acceptedReplays() {
+        return acceptedReplays;
     }
 
     /** Any other request of an operator's. The callback gets null unless it succeeded. */

@@ -2,13 +2,14 @@ package larkspur.simulation;
 
 import java.time.Duration;
 import java.util.List;
+import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Step;
 
 /** The findings of {@code verify} that a fault of the simulation causes whatever the cluster does. */
-record Excuses(Plan plan, Backups backups) {
+record Excuses(Plan plan, Backups backups, List<Exchange> replays) {
     /** A node gives a hold up an hour before its end at most, and its clock is stepped an hour ahead. */
     private static final Duration WITHIN_REACH_OF_A_CLOCK_STEP = Duration.ofHours(3);
 
@@ -24,11 +25,25 @@ record Excuses(Plan plan, Backups backups) {
             // A restore takes back the count of replays, but not the holds that they made.
             return holds.stream().skip(1).anyMatch(hold -> backups.isForgotten(hold.fromMicros()));
         }
+        if (finding.endsWith("executed later, with no replay between")) {
+            return holds.stream()
+                    .anyMatch(hold ->
+                            finding.contains("key " + hold.made().getKey() + " ") && followsForgottenReplay(hold));
+        }
         return finding.endsWith("no ledger had a hold near its end by then")
                 && plan.faults().contains(Fault.CLOCK_STEP)
                 && holds.stream()
                         .anyMatch(hold -> hold.made().getExpiresMicros() - hold.fromMicros()
                                 < WITHIN_REACH_OF_A_CLOCK_STEP.toNanos() / 1000);
+    }
+
+    private boolean followsForgottenReplay(Effect hold) {
+        return backups.isForgotten(hold.fromMicros())
+                && replays.stream()
+                        .anyMatch(replay ->
+                                replay.getOrders(0).getId().equals(hold.made().getOrder())
+                                        && backups.isForgotten(replay.getAnsweredMicros())
+                                        && replay.getSentMicros() < hold.fromMicros());
     }
 
     /** The order was booked before its last hold's end, and no capture got through until then. */

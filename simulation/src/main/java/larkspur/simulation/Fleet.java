@@ -202,8 +202,11 @@ final class Fleet {
     Runnable startTwin(int node, SimulatedDisk disk) {
         Node firstNode = node(node);
         Wire.Server firstServer = server(node);
+        boolean firstPoisoned = host(node).poisoned;
         SimulatedCluster.Twin first = cluster.startTwin(node, disk);
         return () -> {
+            // The first process has missed any deployment since it froze.
+            host(node).poisoned |= firstPoisoned;
             cluster.revertTo(first);
             host(node).node = firstNode;
             host(node).server = firstServer;

@@ -96,6 +96,7 @@ final class Storm {
         raging = false;
         story.tell("the storm ends");
         List.copyOf(lifts).forEach(this::lift);
+        deploy(false);
     }
 
     private void repeat(Duration gap, Runnable task) {

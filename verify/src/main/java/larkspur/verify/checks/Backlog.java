@@ -45,13 +45,32 @@ final class Backlog {
                 continue;
             }
             orders++;
-            long from = order.acceptedMicros();
-            changeBySecond.merge(from / SECOND_MICROS - marginSeconds, 1L, Long::sum);
-            order.states().stream()
-                    .filter(state -> state.first().isAtRest())
-                    .mapToLong(state -> state.first().answeredMicros())
-                    .min()
-                    .ifPresent(until -> changeBySecond.merge(until / SECOND_MICROS + marginSeconds, -1L, Long::sum));
+            countWhileUnsettled(order, marginSeconds);
+        }
+    }
+
+    /** The replay of a failed capture makes it owed again, at some time after it last read as failed. */
+    private void countWhileUnsettled(OrderEvidence order, long marginSeconds) {
+        long from = order.acceptedMicros() / SECOND_MICROS - marginSeconds;
+        long lastFailed = Long.MIN_VALUE;
+        long until = Long.MIN_VALUE;
+        boolean counted = true;
+        changeBySecond.merge(from, 1L, Long::sum);
+        for (var state : order.states()) {
+            String charge = state.order().getCharge();
+            if (!counted && lastFailed != Long.MIN_VALUE && (charge.equals("charging") || charge.equals("charged"))) {
+                changeBySecond.merge(Math.max(until, lastFailed - marginSeconds), 1L, Long::sum);
+                counted = true;
+                lastFailed = Long.MIN_VALUE;
+            }
+            if (counted && state.first().isAtRest()) {
+                until = state.first().answeredMicros() / SECOND_MICROS + marginSeconds;
+                changeBySecond.merge(until, -1L, Long::sum);
+                counted = false;
+            }
+            if (charge.equals("failed")) {
+                lastFailed = state.last().sentMicros() / SECOND_MICROS;
+            }
         }
     }
 
