@@ -100,3 +100,21 @@ the change read its diff and the code around it. It did not run the tests or the
 | `IntakeTest`: old news of a booking leaves its order `pending`, where it made it `stuck` | **Weaker than it need be** | The old outcome is outdated, since such news is now deferred. The test still requires no confirmation, one look-up and `charge: unknown`, and adds that a retry is deferred again. But its input changed too. It sets `old` by hand, and `LateBookingTest` copies the disks while the news is still in the outbox. So no scripted test has news that intake was failing on before the cold start, which was seed 8343's case. `LateBookingTest` should also take a copy after the first failure, and should read an order before its old news arrives |
 | `RulesBench`: `defer` and `park` | Accepted, with a caveat | Both are new methods of `Transaction`, and no assertion changed. `defer` marks the event as `Inbox` does. `park` omits the incarnation that the real one records, and the bench never marks an event as old, so a parked booking that is replayed after a cold start looks fresh there |
 | `HttpProviderTest`: an unreadable look-up is `Unusable`, where it was `InDoubt` | Accepted | The type is new, and a call whose key is being closed is in doubt already. An unreadable answer to the call itself must still be `InDoubt`. The messages and the number of answers are as exact as before |
+
+## A thawed build and a forgotten replay
+
+Seeds 32324, 62210, 84312 and 98758 failed through faults of the simulation or of `verify`, and fc0f4df repaired them. A model that wrote none of these changes read
+that diff, the other changes to tests since 498c5cc, and the code around them. It did not run the tests or the seeds.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Simulation's `Fleet` and `Storm`: a thawed process keeps its poisoned build, and the storm's end deploys the fix (seeds 32324, 62210) | Accepted | The old fleet was wrong. It recorded the node as fixed while the thawed process still ran the poisoned build, so the fault outlived the storm. The last deployment restarts only nodes that are marked as poisoned, and no check or limit changed. `SeedsTest` pins 32324 but not 62210 |
+| Simulation's `Excuses` and `Clients`: a hold that follows a forgotten replay (seed 84312) | Accepted, but **wider than it need be** | The old finding was false, since `verify` infers "no replay" from a count that the restore took back. The excuse needs the hold's own key, a 202 for that order sent before the hold, and both within a restore's gap. But `verify` uses the same words for a final order that read `hold: none`, which no replay may authorize, and the excuse covers that too. It should require that the order was stuck, and that the replay and the hold lie in the same gap |
+| `verify`'s `Backlog`: a replayed capture counts again (seed 98758) | Accepted, with a caveat | The old figure was no ceiling, since intake counts an order again once its `charge` is back at `charging`. The 90% and the margins are the same, and only an order that read `failed` and later `charging` or `charged` counts for longer. It counts from its last read as `failed`, so rare reads loosen the check. A replay that fails again between two reads is still missed, which can only cause a false finding. Only the seed tests the new branch |
+| The outside check's D11: a 503 while the archive is away (9ec8087) | Accepted, with a caveat | The old judge blamed a node's fault for another fault. The excuse needs a key that had already been answered with an order, and a call that overlaps the archive's absence. The time limit still applies, and the new test shows that a new key and a later absence are both still caught. It does not check that the order had been archived, so any 503 to a repeated key passes in that overlap |
+| `TablesTest`: it reads only `Tables` (9633134) | Accepted | The old test listed one flat package, which is gone. The assertion is the same, and a second test fails if any other source file of intake's constructs a table or a cell. That one matches text, but `Tables` is today the only file that constructs either |
+| `TickerTest`: `READ 10` (471dd1f) | Accepted | The test requests every phase, and there is a new one. The list is still exact, and now also shows that hurrying reads no sockets and that reading comes first |
+| `MemoryEngine`: every eighth read that may not wait is a miss (b29a8fe) | Accepted, with a caveat | It adds a fault and removes no check, so the simulation now drops requests and runs them again. But the retries change the order of events, so a seed that was pinned earlier may no longer reach the fault that it once found |
+| `RulesBench`: `park` records the incarnation (f561157) | Accepted | It now makes the same call as the real transaction, as the last reading asked. The bench still never marks a redelivered event as old, so only the simulation covers that |
+| `IntakeTest`, `LateBookingTest` and `UnusableLookUpTest`: new cases (f561157) | Accepted | Nothing was removed. `LateBookingTest` gains both cases that the last reading missed: a copy taken after intake's first failure, and an order that is read before its old news arrives |
+| `IntakeTest`, `RulesBench` and others: new packages and `GroupId` (9633134, aa9f154) | Accepted | Imports, types and accessors follow the product's, and no expected value changed |
