@@ -99,6 +99,10 @@ final class Caller extends ByteToMessageDecoder {
         return server.seconds() - activeSecond > 1;
     }
 
+    boolean hasNeverSpoken() {
+        return protocol == null;
+    }
+
     void noteActivity() {
         activeSecond = server.seconds();
     }

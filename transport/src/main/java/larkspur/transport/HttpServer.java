@@ -177,12 +177,12 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    /** Connections that are only kept open must not shut others out. */
+    /** Connections that are only kept open, or opened again and again, must not shut others out. The oldest goes first. */
     private boolean closeOneIdle() {
         for (int i = 0; i < EVICTION_TRIES; i++) {
             Caller caller = callers.getFirst();
             callers.addLast(caller);
-            if (caller.isQuiet()) {
+            if (caller.isQuiet() || caller.hasNeverSpoken()) {
                 caller.closeIfIdle();
                 if (!caller.channel.isOpen()) {
                     return true;
