@@ -93,10 +93,11 @@ final class Commands {
         return others == Founding.COPIES || !atlas.serves(atlas.seats().get(node), berth.getService());
     }
 
-    /** The map trails the group, which may already have removed the voters that its target leaves out. */
+    /** The map trails the group. At worst, that has removed the live voters that a target left out, and none that is gone. */
     private static boolean keepsMajority(Atlas atlas, Berth berth, int node) {
         List<Integer> voters = berth.getRecorded().getVotersList().stream()
-                .filter(voter -> voter == node || !Berths.mayHaveLeft(berth, voter))
+                .filter(voter ->
+                        voter == node || atlas.stateOf(voter) == Seat.State.GONE || !Berths.mayHaveLeft(berth, voter))
                 .toList();
         long left = voters.stream()
                 .filter(voter -> voter != node && atlas.stateOf(voter) != Seat.State.GONE)
