@@ -40,11 +40,6 @@ public final class Holds {
                 : "the hold on the card has expired or is about to; a replay authorizes again";
     }
 
-    /** Whether this is why a step parked its call. */
-    public static boolean isBlamed(Reason reason, String error) {
-        return reason == Reason.HOLD_EXPIRED || error.equals(FOUND_VOIDED);
-    }
-
     /** Whether a replay had better begin with a new hold. */
     public static boolean needsRenewal(long expiresAt, long now) {
         return hasExpired(expiresAt, now + MOST_MARGIN.toMillis());

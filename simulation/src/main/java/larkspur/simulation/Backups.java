@@ -74,6 +74,10 @@ final class Backups {
         return gaps.stream().anyMatch(gap -> gap.contains(micros));
     }
 
+    boolean areForgottenTogether(long micros, long otherMicros) {
+        return gaps.stream().anyMatch(gap -> gap.contains(micros) && gap.contains(otherMicros));
+    }
+
     /** Without the answers that were given between a copy and its restore. An order that was sent before the copy may be in it. */
     List<Exchange> remembered(List<Exchange> history) {
         return history.stream()

@@ -25,7 +25,7 @@ record Excuses(Plan plan, Backups backups, List<Exchange> replays) {
             // A restore takes back the count of replays, but not the holds that they made.
             return holds.stream().skip(1).anyMatch(hold -> backups.isForgotten(hold.fromMicros()));
         }
-        if (finding.endsWith("executed later, with no replay between")) {
+        if (finding.contains("showed stuck (") && finding.endsWith("executed later, with no replay between")) {
             return holds.stream()
                     .anyMatch(hold ->
                             finding.contains("key " + hold.made().getKey() + " ") && followsForgottenReplay(hold));
@@ -38,12 +38,11 @@ record Excuses(Plan plan, Backups backups, List<Exchange> replays) {
     }
 
     private boolean followsForgottenReplay(Effect hold) {
-        return backups.isForgotten(hold.fromMicros())
-                && replays.stream()
-                        .anyMatch(replay ->
-                                replay.getOrders(0).getId().equals(hold.made().getOrder())
-                                        && backups.isForgotten(replay.getAnsweredMicros())
-                                        && replay.getSentMicros() < hold.fromMicros());
+        return replays.stream()
+                .anyMatch(
+                        replay -> replay.getOrders(0).getId().equals(hold.made().getOrder())
+                                && backups.areForgottenTogether(replay.getAnsweredMicros(), hold.fromMicros())
+                                && replay.getSentMicros() < hold.fromMicros());
     }
 
     /** The order was booked before its last hold's end, and no capture got through until then. */

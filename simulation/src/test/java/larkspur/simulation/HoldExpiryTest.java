@@ -143,7 +143,7 @@ class HoldExpiryTest {
             shop.idle(30);
             shop.post("/v1/replays", "{}");
             shop.idle(30);
-            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "capture");
+            assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "void", "authorize", "capture");
         });
     }
 

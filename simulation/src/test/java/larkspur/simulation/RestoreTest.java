@@ -232,6 +232,28 @@ class RestoreTest {
         });
     }
 
+    /** The providers show only a hold and its void, which is also what payment's own reversal leaves. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "STUCK_AT_PAYMENT.*")
+    void replayingAnOutageDoesNotReviveAnOrderThatWasCancelledSinceTheCopy(State state) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, state, Ending.ONE_MORE_STEP);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.ONE_MORE_STEP);
+            cancel(shop, order, Ending.CANCELLED);
+            restore(shop, copy);
+            shop.idle(PARKING_SECONDS);
+            shop.post("/v1/replays", "{\"reason\":\"payment_unavailable\"}");
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.executed()).doesNotContain("book", "capture");
+            assertThat(shop.get(Operators.DEAD_LETTERS).findValuesAsString("error"))
+                    .singleElement()
+                    .asString()
+                    .contains("perhaps by a cancellation");
+        });
+    }
+
     private static void run(Layout layout, Consumer<Shop> script) {
         List<Integer> all = List.of(0, 1, 2);
         Plan plan = Shop.small(RETRY_BUDGET, Duration.ofSeconds(1), 2)

@@ -34,11 +34,12 @@ final class Bookings {
         long expiresAt = setAside ? order.state().holdExpiresAt : booked.holdExpiresAt();
         if (setAside && Reconciler.isBehind(order)) {
             awaitLookUp(order, news);
-        } else if (!Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
-            confirm(order, booked);
-        } else if (Replays.mayRenew(order)) {
+        } else if (Replays.mayRenew(order, expiresAt == Holds.GONE)
+                && Holds.needsRenewal(expiresAt, work.tx().wallMillis())) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));
             Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
+        } else if (!Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
+            confirm(order, booked);
         } else {
             order.change(state -> state.holdExpiresAt = expiresAt);
             parkBooking(order, news, Holds.reasonToPark(expiresAt), Holds.errorToPark(expiresAt));

@@ -62,7 +62,8 @@ enum OrderLayout implements Layout<OrderState> {
                 .flag(order.unverified)
                 .flag(order.reconciled)
                 .flag(order.parkedClean)
-                .flag(order.mayRenew);
+                .flag(order.mayRenew)
+                .flag(order.warnedOfVoid);
         record.text(order.trackingNumber).bytes(order.keyDigest).number(order.history.length);
         for (long entry : order.history) {
             record.number(entry);
@@ -99,6 +100,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.reconciled = record.flag();
         order.parkedClean = record.flag();
         order.mayRenew = record.flag();
+        order.warnedOfVoid = record.flag();
         order.trackingNumber = record.text();
         order.keyDigest = record.bytes();
         order.history =
@@ -154,6 +156,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.reconciled = open.getReconciled();
         order.parkedClean = open.getParkedClean();
         order.mayRenew = open.getMayRenew();
+        order.warnedOfVoid = open.getWarnedOfVoid();
         order.afterRenewal = open.getAfterRenewalList();
         order.eventsAfterRenewal = open.getEventsAfterRenewalList();
         return order;
@@ -198,6 +201,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
                     .setMayRenew(order.mayRenew)
+                    .setWarnedOfVoid(order.warnedOfVoid)
                     .addAllAfterRenewal(order.afterRenewal)
                     .addAllEventsAfterRenewal(order.eventsAfterRenewal));
         }

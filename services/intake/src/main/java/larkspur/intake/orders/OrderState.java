@@ -85,6 +85,9 @@ final class OrderState implements Cloneable {
     /** An operator's replay is under way, and has neither made nor renewed a hold yet. */
     boolean mayRenew;
 
+    /** Its dead letter says, or said until this replay, that it may have been cancelled. */
+    boolean warnedOfVoid;
+
     boolean isFinal() {
         return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
     }
@@ -141,6 +144,7 @@ final class OrderState implements Cloneable {
         reconciled = false;
         parkedClean = false;
         mayRenew = false;
+        warnedOfVoid = false;
         if (!hasHoldThatMayLapse()) {
             holdExpiresAt = 0;
         }

@@ -227,9 +227,10 @@ public final class Progress {
     }
 
     private static void parked(StoredOrder order, StepParked parked) {
+        boolean voided = parked.error().equals(Holds.FOUND_VOIDED);
         if (parked.step() != Step.PAYMENT
-                && Holds.isBlamed(parked.reason(), parked.error())
-                && Replays.mayRenew(order)) {
+                && (voided || parked.reason() == Reason.HOLD_EXPIRED)
+                && Replays.mayRenew(order, voided)) {
             order.change(state -> reach(order, state, parked.step()));
             Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());
             return;
@@ -280,6 +281,7 @@ public final class Progress {
             state.nextAttemptAt = 0;
             state.parkedClean = false;
             state.mayRenew = false;
+            state.warnedOfVoid = false;
         }
     }
 }

@@ -119,13 +119,9 @@ public final class Reconciler {
             return;
         }
         boolean stuck = order.state().status == Status.STUCK;
-        // Payment itself voids a hold that it is unsure of, in this attempt or in one before a replay.
-        boolean mayBeOwnVoid =
-                order.state().step == Step.PAYMENT && (!order.state().parkedClean || order.state().replays > 0);
-        boolean voidIsNews = !mayBeOwnVoid
-                && !order.state().isRenewing()
+        boolean voidIsNews = !order.state().isRenewing()
                 && order.state().holdExpiresAt != Holds.GONE
-                && ledger.undone(Effect.HOLD).isPresent();
+                && showsForgottenVoid(order.state(), ledger);
         boolean replayed = order.state().isFinal()
                 ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
                 : stuck && hasMovedOn(order, ledger);
@@ -154,6 +150,13 @@ public final class Reconciler {
     static boolean isBehind(StoredOrder order) {
         return order.state().incarnation != order.tx().incarnation()
                 && !order.state().isFinished();
+    }
+
+    /** Payment itself voids an authorization that it is unsure of, at most once each time that it parks the order. */
+    private static boolean showsForgottenVoid(OrderState state, Ledger ledger) {
+        int ownVoids = state.replays + (state.parkedClean ? 0 : 1);
+        return ledger.undone(Effect.HOLD).isPresent()
+                && (state.step != Step.PAYMENT || ledger.undoCalls(Effect.HOLD) > ownVoids);
     }
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
@@ -190,6 +193,7 @@ public final class Reconciler {
             letters.forEach(letter -> DeadLetters.file(
                     order, state, letter.getStep(), Reason.PROCESSING_ERROR, Holds.FOUND_VOIDED, letter.getForward()));
             state.reason = Reason.PROCESSING_ERROR;
+            state.warnedOfVoid = true;
         });
     }
 }

@@ -61,7 +61,8 @@ final class Replays {
                 state.status = Status.REPLAYING;
                 state.replays++;
                 // After a restore, payment may take up a hold that it had forgotten instead of making one.
-                state.mayRenew = mayRenew && !renew && (state.step != Step.PAYMENT || state.reconciled);
+                state.mayRenew =
+                        mayRenew && !renew && !state.isRenewing() && (state.step != Step.PAYMENT || state.reconciled);
                 Attempts.restart(order.tx(), state);
             }
             if (renew) {
@@ -78,9 +79,15 @@ final class Replays {
         letters.values().forEach(letter -> announce(order, letter.getStep(), stuck && letter.getForward(), false));
     }
 
-    /** Whether a step that finds the hold gone gets a new one. An old copy of the order may predate its cancellation. */
-    static boolean mayRenew(StoredOrder order) {
-        return order.state().mayRenew && order.state().letters.isEmpty() && !Reconciler.isBehind(order);
+    /**
+     * Whether a step that finds the hold at its end gets a new one. An old copy of the order may predate its cancellation, so a
+     * hold that was voided is replaced only for an operator who was told so.
+     */
+    static boolean mayRenew(StoredOrder order, boolean voided) {
+        return order.state().mayRenew
+                && (!voided || order.state().warnedOfVoid)
+                && order.state().letters.isEmpty()
+                && !Reconciler.isBehind(order);
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
@@ -131,7 +138,7 @@ final class Replays {
         }
         long expiresAt = order.state().holdExpiresAt;
         long now = order.tx().wallMillis();
-        // A call in doubt may yet execute, so a hold that is still good must stand until its key has been closed.
+        // A call in doubt may yet execute, so a hold that is still good stands until the booking is known.
         boolean inDoubt = !onHold.isEmpty() && !order.state().parkedClean;
         return inDoubt ? Holds.hasExpired(expiresAt, now) : Holds.needsRenewal(expiresAt, now);
     }
