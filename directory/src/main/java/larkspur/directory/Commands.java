@@ -93,11 +93,12 @@ final class Commands {
         return others == Founding.COPIES || !atlas.serves(atlas.seats().get(node), berth.getService());
     }
 
-    /** The map trails the group. At worst, that has removed the live voters that a target left out, and none that is gone. */
+    /** The map trails the group. At worst, that has removed the live voters that a target left out, and promoted the dead. */
     private static boolean keepsMajority(Atlas atlas, Berth berth, int node) {
-        List<Integer> voters = berth.getRecorded().getVotersList().stream()
-                .filter(voter ->
-                        voter == node || atlas.stateOf(voter) == Seat.State.GONE || !Berths.mayHaveLeft(berth, voter))
+        List<Integer> voters = Berths.nodesOf(berth).stream()
+                .filter(each -> each == node
+                        || atlas.stateOf(each) == Seat.State.GONE
+                        || (berth.getRecorded().getVotersList().contains(each) && !Berths.mayHaveLeft(berth, each)))
                 .toList();
         long left = voters.stream()
                 .filter(voter -> voter != node && atlas.stateOf(voter) != Seat.State.GONE)
