@@ -178,6 +178,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         }
 
         @Override
+        @SuppressWarnings("MustBeClosedChecker") // The mapping is closed with the file.
         public boolean isCached(long offset, int length) {
             Mapping mapped = mapping;
             if (mapped == null) {
