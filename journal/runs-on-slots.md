@@ -1,7 +1,9 @@
 # What slots gained, on a quiet machine
 
 The rebuilt engine was to cost 0.4 of release 0.1.0 (ec5ea85) on `flash`, to hold the latency limits at three times its rate, and to cost half of
-PostgreSQL with Kafka on `plain`. **All are missed:** it costs 0.76, holds 1.7 times the rate, and costs 0.51 at 6,250/s and 0.83 at saturation.
+PostgreSQL with Kafka on `plain`. **All are missed.** [With polling, and fully warm](#with-polling-and-fully-warm), it costs 0.57 on `flash` and holds 1.4 times the rate
+in two rounds of three. On `plain` it costs 0.53 at 6,250/s and 0.83 at saturation. The sections before that one give the earlier series,
+which measured `flash` while the compiler was still at work, and found 0.76, 1.7 times, 0.51 and 0.83.
 
 ## Method
 
@@ -106,3 +108,96 @@ The compiler, the engine with its rules, and rows in memory make up 70% of the d
 ## Figures of release 0.1.0 that these replace
 
 `IDLE_S=30 WARM_S=40 bench/sale flash 3000 60`, with three unpinned nodes, gave a median accept of 11 to 12 ms and a p99 of 22 to 25 ms in three runs.
+
+## With polling, and fully warm
+
+Two more series measured b29a8fe, which [polls busy sockets once a tick](polling.md). Each had a fresh guest of the same kind, with the same cores
+and the same meaning of *holds*. The first ran `flash`, and the second `plain` and the profile. `verify` passed after every run of Larkspur.
+
+```sh
+bench/cost --larkspur BUILD --node-cores 2,4,6 --load-cores 8-31 --verify \
+  --warm 100 --window 30 --step 10 --climb RATES -- --warm-up 20s
+```
+
+Both builds' nodes warm up for 20 s before they serve. They then get 100 s of load, so that the window of 30 s comes well after the first checkpoint,
+which makes the JVM recompile. The last 8 s of each step count. Both the code and the method differ from the earlier series, so these runs do not say what polling gains alone.
+Services in groups of their own were not measured again.
+
+### `flash` at 6,250 orders a second, warm
+
+The runs are in the order in which they ran.
+
+| Commit | µs an order | Loop | Compiler | Other threads | Accept median | Accept p99 | Read p99 | Settling p99 |
+|---|---|---|---|---|---|---|---|---|
+| ec5ea85 | 270.5 | 254.5 | 2.8 | 13.2 | 13.1 | 27, 50 | 28, 52 | 68, 94 |
+| b29a8fe | 154.2 | 143.2 | 4.5 | 6.4 | 12.8 | 35, 56 | 39, 57 | 107, 136 |
+| ec5ea85 | 268.9 | 252.6 | 3.5 | 12.8 | 13.1 | 25, 74 | 28, 74 | 68, 121 |
+| b29a8fe | 160.6 | 148.5 | 4.4 | 7.7 | 13.1 | 36, 50 | 40, 50 | 111, 154 |
+| ec5ea85 | 270.7 | 254.9 | 4.1 | 11.7 | 13.0 | 25, 53 | 28, 52 | 71, 99 |
+| b29a8fe | 147.8 | 138.0 | 3.8 | 6.0 | 12.6 | 36, 54 | 39, 58 | 108, 134 |
+
+The ratio of the medians is 0.57, and the rounds gave 0.57, 0.60 and 0.55. The compiler is now at most 3% of either build.
+In the median second, the new build's accept p99 is about 10 ms longer than the old one's, and its settling p99 about 40 ms longer.
+
+### The climb, warm
+
+Each cell is the accept p99, in bold where the step held.
+
+| ec5ea85 | 7,500 | 8,750 | 10,000 | 11,250 | 12,500 |
+|---|---|---|---|---|---|
+| Round 1 | **27, 33** | **49, 104** | 68, 245 | 72, 141 | 79, 187 |
+| Round 2 | **37, 146** | **45, 126** | 72, 86 | 121, 1,147 | 8,716, 9,437 |
+| Round 3 | **31, 60** | **33, 95** | 61, 117 | 80, 151 | 1,614, 3,539 |
+
+| b29a8fe | 12,500 | 15,000 | 17,000 | 19,000 | 21,000 | 23,000 |
+|---|---|---|---|---|---|---|
+| Round 1 | **38, 109** | 55, 74 | 82, 107 | 78, 201 | 169, 700 | 551, 770 |
+| Round 2 | 93, 232 | 65, 218 | 122, 586 | 180, 281 | 93, 565 | 188, 631 |
+| Round 3 | **45, 92** | 56, 73 | 87, 135 | 90, 297 | 189, 750 | 177, 602 |
+
+- The old build held 8,750 in every round. The new one held 12,500, which is 1.4 times as much, in two rounds. In round 2 it held no step, and no rate between 6,250 and 12,500 was tried.
+  Its first step doubles the rate, where the old build's adds a fifth.
+- The new build accepted and settled every order. The old one was overloaded at 12,500 in rounds 2 and 3, and left 2,803 orders unaccepted in round 2.
+- The new build loses the limits before it runs out of CPU: its nodes used 1.7 to 2.0 of their three cores at 15,000 a second, and 2.5 to 2.7 at 23,000. These runs do not show why.
+- No thread of the load took more than 0.36 of a core, and none of the simulators more than 0.55. Against the new build, the load's own p99 lag was 6 to 8 ms up to 15,000 a second, and up to 27 ms beyond.
+
+### `plain`, in three rounds
+
+Each round was `bench/compare --systems larkspur baseline --cores 2,4,6 --load-cores 8-31 --rounds 1 --window 15`, with that script's own warm-up.
+This guest's host was busy at first. The guest's cores waited for the host's for 149, 59 and 6 s in the three rounds, against under 2 s in each run of `flash`.
+Both systems got cheaper as that wait fell, so round 3 is the cleanest.
+
+| Round | System | µs at 6,250/s | Accept median, p99 | µs at saturation | Settled/s | Accept median, p99 |
+|---|---|---|---|---|---|---|
+| 1 | b29a8fe | 180 | 20, 66 | 119 | 22,270 | 256, 3,768 |
+| 1 | PostgreSQL and Kafka | 339 | 29, 56 | 131 | 22,006 | 172, 331 |
+| 2 | b29a8fe | 153 | 15, 30 | 98 | 24,712 | 48, 214 |
+| 2 | PostgreSQL and Kafka | 291 | 28, 51 | 119 | 24,306 | 154, 286 |
+| 3 | b29a8fe | 136 | 14, 27 | 92 | 25,641 | 31, 97 |
+| 3 | PostgreSQL and Kafka | 267 | 28, 51 | 112 | 25,935 | 152, 276 |
+
+Larkspur cost 0.53, 0.53 and 0.51 of the baseline at 6,250/s, and 0.91, 0.82 and 0.83 at saturation.
+
+### The profile, warm
+
+This is one run of the `bench/cost` command above, with `--profiler` and no climb. It cost 175 µs an order, against 148 to 161 on the other guest without the profiler.
+The prototype's figures are the earlier ones, from yet another guest, so small differences mean little.
+
+| Part | b29a8fe | Prototype | Difference |
+|---|---|---|---|
+| Engine and rules | 28.1 + 18.1 | 3.0 | 43.2 |
+| Rows in memory | 18.3 | 2.2 | 16.1 |
+| Replication | 12.7 | 0.8 | 11.9 |
+| Log and sync | 16.1 | 7.3 | 8.8 |
+| Loop | 9.2 | 2.2 | 7.0 |
+| API | 8.1 | 1.1 | 7.0 |
+| Sockets | 13.4 | 9.8 | 3.6 |
+| HTTP/2 | 14.0 | 10.5 | 3.5 |
+| Collector, digests and the rest | 4.2 | 1.2 | 3.0 |
+| Waking | 3.5 | 1.8 | 1.7 |
+| Compiler | 6.8 | 5.5 | 1.3 |
+| Stored orders | 4.9 | 4.3 | 0.6 |
+| JSON | 17.2 | 20.2 | −3.0 |
+| Total | 175 | 70 | 105 |
+
+The engine with its rules, rows in memory and replication make up 68% of the difference. The compiler no longer explains it.
