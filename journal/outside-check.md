@@ -282,3 +282,34 @@ All 16 scenarios ran once more at c3bc766, with seed 1 and in the same three bat
 but D11, which broke 23 times in `crashes`, out of 80,429 accepts in all scenarios. The ten that the check lists took 1.02 to 1.26 s, against a limit of 1 s. Five of them came
 as a node that had been emptied took five shards back within half a second, with no rehearsal behind it. The other five came after a SIGKILL, and were not traced. The longest
 wait on a shard with a majority was 1.4 s, and the accept p99 in moves was 30 to 80 ms.
+
+## After the fix for an emptied node's leads
+
+At f561157, D11 broke in two scenarios. In `crashes` 16 accepts missed its limit, because a replica that was catching up counted as free to lead, so an emptied node
+took all its groups back at once (fixed in 7add50b). In `archive` it broke once, by the judge's fault: it blamed a node's fault for an archive that went away just
+afterwards. That rule was replaced in 9ec8087. At 9ec8087 all 16 scenarios passed, five on one 32-core machine and eleven on separate eight-core guests.
+
+## All scenarios on a quiet machine
+
+All 16 scenarios ran once at d6d5e31, with seed 1, on one 32-core AMD EPYC guest that was kept quiet, in three batches of five or six side by side. They made 428,902 orders from
+1,806,480 requests, through 81 node faults and moves. **Every row had evidence and held**, and the client kept up in all 16 (C1). But the record shows a miss of one promise that no row judges.
+
+| Row | Result |
+|---|---|
+| D10 and P23, where a shard keeps its majority | The longest wait was 1.31 s, with a node cut off inward. The longest stall was 1.90 s, after a start on an old copy |
+| D11 | Held in 75,116 comparisons. The slowest took 0.27 s. All got a decision, so the allowance that 9ec8087 added was not used |
+| D3 and D12 | Held in 97,815 and 41,814 comparisons |
+| D13 | The accept p99 of ten moves was 20 to 60 ms |
+| Waits without a majority, which have no limit | 3.9 to 9.0 s after all nodes were killed, and 5.0 and 5.7 s after a restore. Up to 12.9 s in the other such faults, and 16.4 s while two of the directory's nodes were kept down |
+
+**A rolling restart missed its 250 ms.** The guarantees promise that 99% of accepts take under 250 ms in a move or a rolling restart, and D13 judges only moves. Computed
+afterwards from the record of `elastic`, the p99 of its one rolling restart was 1.13 s. Of 5,569 accepts, 615 took 250 ms or more, and the slowest 1.53 s.
+
+- 547 of them were sent to a restarted node within about 2 s of its port opening. The node held them for about a second and then accepted them. Node 0, for example,
+  started to listen 1.4 s before it led a shard. The check's shoppers don't heed `/readyz`, so a load balancer that does would probably avoid most of these.
+- The other 68 took up to 0.80 s, and nearly all went through the other nodes. They came as a restarted node took its shards back and the next one was stopped. Without the 547,
+  the p99 is still 0.35 s. Why those hand-overs were slow was not measured. The check's nodes run without the optimizing compiler, which may add to it.
+
+**Promises that this run doesn't judge.** No row covers the bounds on keys and inbox marks (P24), the sale (P25), scaling (P26), the design (P27) or the time of accepts in a rolling restart.
+One machine has no loss of power, and nothing shows that stuck orders alone keep no new order out (part of P8). The refusals for a full disk and for a client's memory are not tested.
+The run on [24 machines](#the-runs-of-release-010) has not been repeated since 0.1.0.
