@@ -122,3 +122,18 @@ order may predate its cancellation, and a renewal would then revive it.
 The next sweep found a wrong status that the first had missed. In seed 46286 a renewal's authorization was in doubt, and all replicas restarted before its void went out. The look-up
 showed only the first, expired hold, so the void was aimed at that one instead. The late authorization then executed, and the order read `hold: none` with a live hold. A void now keeps
 its aim if that is later than every hold in the ledger and none is live. Seed 77741 caught a mistake in my own fix, which warned of a cancellation after a plain power cut.
+
+A second reader then found two faults in the fix, by reading. The renewal could revive an order that had been cancelled after the copy, in a bulk replay of an outage's dead letters and with no
+warning. So a voided hold is now replaced only if the order's dead letter said so, and an order that is stuck at payment gets that letter when the ledger has more voids than its own reversals explain.
+If it has no more, the order is parked again with the warning, which costs a second replay. The other fault was that a booking in doubt could be confirmed on the last seconds of its hold, so the renewal
+now comes between the booking and the confirmation. Seed 25422 showed that a learner, too, may have been promoted without the map's knowledge, and can't always be declared gone.
+
+## A restart with millions waiting
+
+`bench/outages/restart` fills three nodes while payment is down, kills them all, and starts them with payment back. Every order is then looked up before its call. Both runs were on one guest of
+eight cores. `verify` passed after each, and payment did not collapse.
+
+| Waiting | Commit | All settled, after the kill | Most resident memory of a node |
+|---|---|---|---|
+| 1,943,883 | e663511 | 339 s | 924 MiB |
+| 5,000,000 | b29a8fe | 673 s | 1,065 MiB |

@@ -97,7 +97,28 @@ probably because the profiler had just been attached. A stall of half a second o
 
 The machines of the load and the simulators were 65% to 89% idle in run 3, and the load's own lag had a p99 of 7 ms, or 10 in the worst minute.
 
-## Not measured
+## Not measured on fleets A and B
 
 Fleet B had no control, and time allowed its sale only 15 minutes. No smaller fleet was tried, since twelve nodes do not hold the limits. No node was lost in
 any run. The two fleets, with their load and simulators, took 93 core-hours.
+
+## Fleet C, with polling
+
+A third fleet of twelve ran b29a8fe, which [polls busy sockets](polling.md) and waits out three seconds of overload. No command was run on the nodes during the sale.
+
+| Run | Orders a second | Offered | Undecided | Tries told `overloaded` | Accept | Read | List | Settling overhead |
+|---|---|---|---|---|---|---|---|---|
+| 7. Earlier sale, cold | 4,000, 9,000 from 20 s, 15,000 from 60 s, 25,000 from 100 s to 150 s | 2,290,000 | 4,758 | 52,200 | 26; 2,933; 5,112 | 26; 848; 1,163 | 26; 840; 1,147 | 98; 2,785; 3,719 |
+| 8. **Sale** | 3,000 for a minute, 25,000 for 20 minutes | 30,180,000 | 4 | 41,196 | 26; 201; 1,385 | 27; 204; 586 | 27; 204; 586 | 101; 631; 2,409 |
+
+`verify` passed for both together. The sale had no election, and the median second's accept p99 was 77 to 223 ms, by minute. There was no control.
+
+| Node | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Process, % | 40 | 45 | 52 | 44 | 52 | 39 | 37 | 47 | 48 | 43 | 48 | 41 |
+| Stolen, % | 1 | 2 | 7 | 1 | 9 | 1 | 2 | 6 | 5 | 0 | 5 | 1 |
+| Idle or waiting for the disk, % | 39 | 29 | 13 | 31 | 10 | 40 | 41 | 19 | 19 | 35 | 19 | 37 |
+| Peak MiB | 751 | 759 | 768 | 759 | 797 | 768 | 783 | 794 | 783 | 764 | 801 | 788 |
+
+I expected the 12% that polling saves on one machine to show in the tail. It did not: the p99 is that of fleet A, and the worst minute is worse. The nodes average 45% where fleet A's
+averaged 48%, but the tail belongs to the two slowest guests, which were as full as before. Five others had a third of a core idle. Moving leaderships off slow nodes would use that, and is not built.
