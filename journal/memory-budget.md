@@ -35,7 +35,7 @@ within 5 s, a new connection is served within 5 s, every order that the scenario
 | `idle` | Passed, 0.13 s | Passed once and failed once, before the fix below |
 | `mixed` | **Failed.** Three of 91,577 bystanders' orders got no decision, the slowest took 9.1 s, and a new connection waited 6.5 s | Failed, at 13.9 s |
 
-I first blamed the failures on the guests on polling, and then on the longer reserve. Runs with each switched off failed as often, so it was neither.
+I first blamed the failures on the guests on polling, and then on the longer reserve. Runs with each switched off failed too, so it was neither.
 
 `mixed` offers eleven times the usual orders to nodes that are a minute old, beside every flood and three outages. It found these faults:
 
