@@ -124,8 +124,8 @@ showed only the first, expired hold, so the void was aimed at that one instead. 
 its aim if that is later than every hold in the ledger and none is live. Seed 77741 caught a mistake in my own fix, which warned of a cancellation after a plain power cut.
 
 A second reader then found two faults in the fix, by reading. The renewal could revive an order that had been cancelled after the copy, in a bulk replay of an outage's dead letters and with no
-warning. So a voided hold is now replaced only if the order's dead letter said so, and an order that is stuck at payment gets that letter when the ledger has more voids than its own reversals explain.
-If it has no more, the order is parked again with the warning, which costs a second replay. The other fault was that a booking in doubt could be confirmed on the last seconds of its hold, so the renewal
+warning. So a voided hold is now replaced only if the order's dead letter said so, and an order that is stuck at payment must get that letter too. I first counted the voids in the ledger against the reversals that payment could have made. That failed two of 100,000 seeds, one each way:
+11303 needed a second replay, and 4276 was warned of a cancellation after a mere power cut. Now the news of parking says which keys the step has used, so a hold under a later key is certainly one that was forgotten. The other fault was that a booking in doubt could be confirmed on the last seconds of its hold, so the renewal
 now comes between the booking and the confirmation. Seed 25422 showed that a learner, too, may have been promoted without the map's knowledge, and can't always be declared gone.
 
 ## A restart with millions waiting

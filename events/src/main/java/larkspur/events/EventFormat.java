@@ -68,12 +68,13 @@ final class EventFormat {
                         .setStep(step)
                         .setFailingMillis(failing)
                         .setNextAttemptAt(next);
-            case StepParked(Step step, Reason reason, String error, boolean clean) ->
+            case StepParked(Step step, Reason reason, String error, boolean clean, int nextTry) ->
                 out.getStepParkedBuilder()
                         .setStep(step)
                         .setReason(reason)
                         .setError(error)
-                        .setClean(clean);
+                        .setClean(clean)
+                        .setNextTry(nextTry);
             case FollowUpParked(Step step, Reason reason, String error) ->
                 out.getFollowUpParkedBuilder().setStep(step).setReason(reason).setError(error);
             case FoundCalledOff(boolean declined) ->
@@ -140,7 +141,12 @@ final class EventFormat {
                         in.getStepDelayed().getFailingMillis(),
                         in.getStepDelayed().getNextAttemptAt());
             case STEP_PARKED ->
-                new StepParked(parked.getStep(), parked.getReason(), parked.getError(), parked.getClean());
+                new StepParked(
+                        parked.getStep(),
+                        parked.getReason(),
+                        parked.getError(),
+                        parked.getClean(),
+                        parked.getNextTry());
             case FOLLOW_UP_PARKED -> new FollowUpParked(parked.getStep(), parked.getReason(), parked.getError());
             case FOUND_CALLED_OFF -> new FoundCalledOff(in.getFoundCalledOff().getDeclined());
             case OUTAGE_TICKED ->

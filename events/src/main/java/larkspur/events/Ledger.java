@@ -60,13 +60,6 @@ public record Ledger(List<Verdict> verdicts) {
                 .filter(verdict -> effect.undone.isIn(verdict));
     }
 
-    /** How many calls have tried to undo this effect, whether or not they found it. */
-    public long undoCalls(Effect effect) {
-        return verdicts.stream()
-                .filter(verdict -> verdict.getOperation().equals(effect.undo.word()))
-                .count();
-    }
-
     /** Whether the provider turned the effect down, and never made it. */
     public boolean isRejected(Effect effect) {
         return made(effect).isEmpty() && outcome(effect).isPresent();

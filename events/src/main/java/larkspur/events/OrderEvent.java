@@ -73,8 +73,12 @@ public sealed interface OrderEvent extends Message.Payload {
     // From any step.
     record StepDelayed(Step step, long failingMillis, long nextAttemptAt) implements OrderEvent {}
 
-    /** The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later. */
-    record StepParked(Step step, Reason reason, String error, boolean clean) implements OrderEvent {}
+    /**
+     * The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later.
+     *
+     * @param nextTry the count in the first forward key that can have had no effect, or 0 if that is unknown
+     */
+    record StepParked(Step step, Reason reason, String error, boolean clean, int nextTry) implements OrderEvent {}
 
     /** A capture, an undo or the event that asks for one needs an operator. */
     record FollowUpParked(Step step, Reason reason, String error) implements OrderEvent {}

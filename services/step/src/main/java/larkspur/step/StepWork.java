@@ -207,7 +207,7 @@ public final class StepWork {
             amend(Phase.REVERSING, current.parked(), call);
             publish(
                     Math.max(replay, current.parkedCall().replay()),
-                    new StepParked(rules.step(), Reason.PROCESSING_ERROR, error, false));
+                    new StepParked(rules.step(), Reason.PROCESSING_ERROR, error, false, nextTry()));
         } else {
             amend(current.phase(), current.parked(), call);
             announceFollowUpParked(call.inDoubt() ? Reason.PROCESSING_ERROR : Reason.PROVIDER_REFUSED, error);
@@ -249,7 +249,7 @@ public final class StepWork {
     void announceParked(Reason reason, String error) {
         boolean clean = !behind
                 && (state == null || (isIn(Phase.PARKED) && !state.parkedCall().inDoubt()));
-        publish(replay, new StepParked(rules.step(), reason, error, clean));
+        publish(replay, new StepParked(rules.step(), reason, error, clean, nextTry()));
     }
 
     void announceFollowUpParked(Reason reason, String error) {
@@ -356,6 +356,14 @@ public final class StepWork {
 
     private void publish(int inReplay, OrderEvent event) {
         tx.publish(new Message(subject, inReplay, behind, event));
+    }
+
+    /** A parked call that had no effect keeps its key. */
+    private int nextTry() {
+        Call parked = state == null ? null : state.parked();
+        return parked == null || parked.inDoubt()
+                ? tries.forward() + 1
+                : parked.key().tries();
     }
 
     private void count(Call ended) {

@@ -57,7 +57,8 @@ enum OrderLayout implements Layout<OrderState> {
                 .number(order.feedEvents)
                 .number(order.replays)
                 .number(order.resumedIn)
-                .number(order.incarnation);
+                .number(order.incarnation)
+                .number(order.parkedBeforeTry);
         record.flag(order.dismissed)
                 .flag(order.unverified)
                 .flag(order.reconciled)
@@ -95,6 +96,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.replays = record.count();
         order.resumedIn = record.count();
         order.incarnation = record.count();
+        order.parkedBeforeTry = record.count();
         order.dismissed = record.flag();
         order.unverified = record.flag();
         order.reconciled = record.flag();
@@ -155,6 +157,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.nextAttemptAt = open.getNextAttemptAt();
         order.reconciled = open.getReconciled();
         order.parkedClean = open.getParkedClean();
+        order.parkedBeforeTry = open.getParkedBeforeTry();
         order.mayRenew = open.getMayRenew();
         order.warnedOfVoid = open.getWarnedOfVoid();
         order.afterRenewal = open.getAfterRenewalList();
@@ -200,6 +203,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .setNextAttemptAt(order.nextAttemptAt)
                     .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
+                    .setParkedBeforeTry(order.parkedBeforeTry)
                     .setMayRenew(order.mayRenew)
                     .setWarnedOfVoid(order.warnedOfVoid)
                     .addAllAfterRenewal(order.afterRenewal)

@@ -82,6 +82,9 @@ final class OrderState implements Cloneable {
     /** The step at which it was last parked had no call that may have taken effect. */
     boolean parkedClean;
 
+    /** The count in the first forward key that could have had no effect then, or 0 if that is unknown. */
+    int parkedBeforeTry;
+
     /** An operator's replay is under way, and has neither made nor renewed a hold yet. */
     boolean mayRenew;
 
@@ -143,6 +146,7 @@ final class OrderState implements Cloneable {
         eventsAfterRenewal = List.of();
         reconciled = false;
         parkedClean = false;
+        parkedBeforeTry = 0;
         mayRenew = false;
         warnedOfVoid = false;
         if (!hasHoldThatMayLapse()) {

@@ -240,6 +240,7 @@ public final class Progress {
             reach(order, state, parked.step());
             stick(order, state, parked.reason());
             state.parkedClean = parked.clean();
+            state.parkedBeforeTry = parked.nextTry();
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;
             }
@@ -280,6 +281,7 @@ public final class Progress {
             state.reason = reason;
             state.nextAttemptAt = 0;
             state.parkedClean = false;
+            state.parkedBeforeTry = 0;
             state.mayRenew = false;
             state.warnedOfVoid = false;
         }

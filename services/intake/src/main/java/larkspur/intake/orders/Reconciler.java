@@ -4,6 +4,7 @@ import java.util.List;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
+import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
@@ -14,6 +15,7 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
+import larkspur.rules.CallKey;
 import larkspur.rules.Message;
 import larkspur.rules.Transaction;
 
@@ -121,7 +123,7 @@ public final class Reconciler {
         boolean stuck = order.state().status == Status.STUCK;
         boolean voidIsNews = !order.state().isRenewing()
                 && order.state().holdExpiresAt != Holds.GONE
-                && showsForgottenVoid(order.state(), ledger);
+                && showsForgottenVoid(order, ledger);
         boolean replayed = order.state().isFinal()
                 ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
                 : stuck && hasMovedOn(order, ledger);
@@ -152,11 +154,20 @@ public final class Reconciler {
                 && !order.state().isFinished();
     }
 
-    /** Payment itself voids an authorization that it is unsure of, at most once each time that it parks the order. */
-    private static boolean showsForgottenVoid(OrderState state, Ledger ledger) {
-        int ownVoids = state.replays + (state.parkedClean ? 0 : 1);
-        return ledger.undone(Effect.HOLD).isPresent()
-                && (state.step != Step.PAYMENT || ledger.undoCalls(Effect.HOLD) > ownVoids);
+    /** Payment itself voids an authorization that it is unsure of. One under a later key comes from a forgotten replay. */
+    private static boolean showsForgottenVoid(StoredOrder order, Ledger ledger) {
+        if (ledger.undone(Effect.HOLD).isEmpty()) {
+            return false;
+        }
+        int nextTry = order.state().parkedBeforeTry;
+        String id = new OrderRef(order.subject().key()).id();
+        return order.state().step != Step.PAYMENT
+                || (nextTry != 0
+                        && ledger.made(Effect.HOLD)
+                                .filter(hold -> CallKey.parse(hold.getKey(), id, Effect.HOLD.operation)
+                                                .tries()
+                                        >= nextTry)
+                                .isPresent());
     }
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
