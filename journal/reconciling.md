@@ -137,3 +137,8 @@ eight cores. `verify` passed after each, and payment did not collapse.
 |---|---|---|---|
 | 1,943,883 | e663511 | 339 s | 924 MiB |
 | 5,000,000 | b29a8fe | 673 s | 1,065 MiB |
+
+## Where the sweep stands
+
+At 35298ac, 100,001 of the first 100,002 seeds pass. In seed 32141 an order is restored from a copy in which it is stuck during a renewal. After one replay it is stuck again, uncharged, with `hold_expired`.
+It shows nothing false, but one replay should have been enough, and the cause has not been traced.

@@ -122,3 +122,19 @@ A third fleet of twelve ran b29a8fe, which [polls busy sockets](polling.md) and 
 
 I expected the 12% that polling saves on one machine to show in the tail. It did not: the p99 is that of fleet A, and the worst minute is worse. The nodes average 45% where fleet A's
 averaged 48%, but the tail belongs to the two slowest guests, which were as full as before. Five others had a third of a core idle. Moving leaderships off slow nodes would use that, and is not built.
+
+## Thirty-six nodes
+
+To look for a fleet that holds, 24 more guests joined those of fleet C as a new cluster, on 6028bba. **I forgot to raise the number of shards**, so 24 shards lay on 36 nodes, and a third of the
+nodes led none. The processes used from 6% to 43% of their cores, with 20% to 85% idle and at most 570 MiB. A fleet with 72 shards would have been the fair test.
+
+| Run | Orders a second | Offered, and all settled | Failed tries | Accept | Read | List | Settling overhead |
+|---|---|---|---|---|---|---|---|
+| 9. Earlier sale, cold | 6,000 for 20 s, 25,000 for 80 s | 2,120,000 | 0 | 21; 149; 163 | 22; 151; 163 | 22; 152; 164 | 88; 510; 574 |
+| 10. **Sale** | 3,000 for a minute, 25,000 for 20 minutes | 30,180,000 | 0 | 19; 57; 73 | 20; 59; 75 | 20; 60; 76 | 83; 177; 228 |
+| 11. A node is killed at 44 s | 25,000 for 70 s | 1,750,000 | 0 | 19; 60; 61 | 20; 63; 64 | 21; 66; 67 | 87; 179; 180 |
+
+@@VERIFY@@ Accepts and reads missed their limit, and the rest held. The median second's accept p99 was 44 to 61 ms, by minute. The killed node led no shard, so run 11 shows only the loss of a follower.
+
+Three times the nodes took the worst minute from 1,385 to 73 ms, but not under 50. [On one quiet machine](runs-on-slots.md#with-polling-and-fully-warm) the p99 is already 35 ms at a rate that leaves most of a core idle,
+where release 0.1.0 has 26. So the long ticks and the polling, which save CPU, use up most of the limit before any guest is slow. Ticks that shorten when a node has CPU to spare are the next thing to try.
