@@ -134,7 +134,7 @@ nodes led none. The processes used from 6% to 43% of their cores, with 20% to 85
 | 10. **Sale** | 3,000 for a minute, 25,000 for 20 minutes | 30,180,000 | 0 | 19; 57; 73 | 20; 59; 75 | 20; 60; 76 | 83; 177; 228 |
 | 11. A node is killed at 44 s | 25,000 for 70 s | 1,750,000 | 0 | 19; 60; 61 | 20; 63; 64 | 21; 66; 67 | 87; 179; 180 |
 
-@@VERIFY@@ Accepts and reads missed their limit, and the rest held. The median second's accept p99 was 44 to 61 ms, by minute. The killed node led no shard, so run 11 shows only the loss of a follower.
+`verify` passed for the three together. Accepts and reads missed their limit, and the rest held. The median second's accept p99 was 44 to 61 ms, by minute. The killed node led no shard, so run 11 shows only the loss of a follower.
 
 Three times the nodes took the worst minute from 1,385 to 73 ms, but not under 50. [On one quiet machine](runs-on-slots.md#with-polling-and-fully-warm) the p99 is already 35 ms at a rate that leaves most of a core idle,
 where release 0.1.0 has 26. So the long ticks and the polling, which save CPU, use up most of the limit before any guest is slow. Ticks that shorten when a node has CPU to spare are the next thing to try.
