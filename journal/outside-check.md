@@ -313,3 +313,18 @@ afterwards from the record of `elastic`, the p99 of its one rolling restart was 
 **Promises that this run doesn't judge.** No row covers the bounds on keys and inbox marks (P24), the sale (P25), scaling (P26), the design (P27) or the time of accepts in a rolling restart.
 One machine has no loss of power, and nothing shows that stuck orders alone keep no new order out (part of P8). The refusals for a full disk and for a client's memory are not tested.
 The run on [24 machines](#the-runs-of-release-010) has not been repeated since 0.1.0.
+
+## After the last change to restored orders
+
+35298ac changed how a restored order that is stuck at payment is told from a cancelled one. All 16 scenarios then ran once at that commit, with seed 1, on the same machine and in the same
+batches. They made 419,893 orders, through 81 node faults and moves. **Every row had evidence and held**, and the client kept up in all 16 (C1).
+
+| Row | Result |
+|---|---|
+| D10 and P23, where a shard keeps its majority | The longest wait was 1.35 s, with a node cut off inward. The longest stall was 1.98 s, after a start on an empty folder |
+| D11 | Held in 72,451 comparisons. All got a decision, and the slowest took 0.48 s, while a node of `five-nodes` was frozen |
+| D13 | The accept p99 of ten moves was 20 to 60 ms |
+| Waits without a majority, which have no limit | 4.1 to 9.3 s after all nodes were killed, and 4.0 and 4.4 s after a restore. Up to 12.4 s in the other such faults, and 16.2 s with the directory down |
+
+**The rolling restart missed its 250 ms again**, which no row judges. Computed from the record of `elastic`, its p99 was 1.17 s. Of 5,172 accepts, 601 took 250 ms or more, and the slowest 1.85 s.
+Without the orders that were sent to a restarted node in about its first 2 s, 70 slow ones remain, and the p99 is 0.46 s. The other promises that the run before left unjudged are unjudged here too.
