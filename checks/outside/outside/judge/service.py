@@ -105,7 +105,7 @@ def others_notice_nothing(evidence: Evidence, verdicts: Verdicts) -> None:
 
 
 def _needed_the_absent_archive(evidence: Evidence, call: Call) -> bool:
-    """A repeated key's order may be archived. The archive can go away while a call from the fault before is still open."""
+    """A repeated key's order may be archived. The archive can go away while an earlier fault's call is open."""
     repeated = any(earlier.views and earlier.end < call.start for earlier in evidence.placings[call.intent])
     periods = evidence.record.periods("archive away")
     return repeated and call.status == 503 and any(away.start < call.end and call.start < away.end for away in periods)
