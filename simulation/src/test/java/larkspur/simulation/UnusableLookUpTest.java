@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.v1.Call;
@@ -17,15 +17,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A provider's adapter answers the look-up of a call in doubt with a verdict that the call's operation can't have. */
 class UnusableLookUpTest {
-    /** Replaces one word of every look-up's answer with another, until it is fixed. */
+    /** Spoils every look-up's answer, until it is fixed. */
     private static final class FaultyAdapter implements Plant {
-        private final String result;
-        private final String wrongResult;
+        private final UnaryOperator<HttpResponse> spoil;
         boolean fixed;
 
-        FaultyAdapter(String result, String wrongResult) {
-            this.result = '"' + result + '"';
-            this.wrongResult = '"' + wrongResult + '"';
+        FaultyAdapter(UnaryOperator<HttpResponse> spoil) {
+            this.spoil = spoil;
         }
 
         @Override
@@ -35,12 +33,7 @@ class UnusableLookUpTest {
                     timeout,
                     answer -> callback.accept(
                             !fixed && request.path().equals("/v1/lookup") && answer instanceof HttpResponse response
-                                    ? new HttpResponse(
-                                            response.status(),
-                                            response.headers(),
-                                            response.text()
-                                                    .replace(result, wrongResult)
-                                                    .getBytes(StandardCharsets.UTF_8))
+                                    ? spoil.apply(response)
                                     : answer));
         }
     }
@@ -53,7 +46,12 @@ class UnusableLookUpTest {
     })
     void theCallIsParkedInDoubtAndAReplayLooksTheSameKeyUp(
             String operation, String result, String wrongResult, String service, String charge) {
-        FaultyAdapter adapter = new FaultyAdapter(result, wrongResult);
+        FaultyAdapter adapter = new FaultyAdapter(response -> new HttpResponse(
+                response.status(),
+                response.headers(),
+                response.text()
+                        .replace('"' + result + '"', '"' + wrongResult + '"')
+                        .getBytes(StandardCharsets.UTF_8)));
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), adapter, shop -> {
             shop.fail("lose_reply " + operation);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -99,22 +97,8 @@ class UnusableLookUpTest {
     })
     void aLookUpThatIsNeverAnsweredUsablyEndsInADeadLetter(
             String operation, int status, boolean coldStart, String service) {
-        AtomicBoolean broken = new AtomicBoolean(true);
-        Plant adapter = new Plant() {
-            @Override
-            public HttpClient providerClient(HttpClient client, Loop loop) {
-                return (request, timeout, callback) -> client.send(
-                        request,
-                        timeout,
-                        answer -> callback.accept(
-                                broken.get()
-                                                && request.path().equals("/v1/lookup")
-                                                && answer instanceof HttpResponse response
-                                        ? new HttpResponse(
-                                                status, response.headers(), "<html>".getBytes(StandardCharsets.UTF_8))
-                                        : answer));
-            }
-        };
+        FaultyAdapter adapter = new FaultyAdapter(
+                response -> new HttpResponse(status, response.headers(), "<html>".getBytes(StandardCharsets.UTF_8)));
         Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
             shop.fail("lose_reply " + operation);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -134,7 +118,7 @@ class UnusableLookUpTest {
                             letter -> letter.get("service").asString(),
                             letter -> letter.get("reason").asString())
                     .containsOnly(tuple(service, "processing_error"));
-            broken.set(false);
+            adapter.fixed = true;
             shop.idle(30);
             assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
             shop.awaitRest();
