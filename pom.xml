@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>larkspur</groupId>
   <artifactId>larkspur</artifactId>
-  <version>0.1.0</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <description>An order pipeline: a choreographed saga on replicated stores</description>
 
@@ -185,6 +185,13 @@
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- For @ExpectedToFail, which runs the test of a known issue and fails the build once it passes. -->
+    <dependency>
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>larkspur</groupId>
     <artifactId>larkspur</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>archive</artifactId>
   <description>Moves finished orders to a folder or an S3 bucket, and reads them there</description>
