@@ -24,7 +24,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.HashLinkedListMemTableConfig;
-import org.rocksdb.Holder;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.ReadOptions;
@@ -123,12 +122,13 @@ final class RocksStore implements Store, AutoCloseable {
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
         // Nearly every call brings a new key. The filters rule it out, and this way of asking them is the cheaper one.
-        Holder<byte[]> inMemory = new Holder<>();
-        if (!db.keyMayExist(family(table), key, inMemory)) {
+        // Only its "no" is certain: with a file's index out of the cache it hands back an empty value for a row that
+        // has one.
+        if (!db.keyMayExist(family(table), key, null)) {
             return null;
         }
         try {
-            return inMemory.getValue() != null ? inMemory.getValue() : db.get(family(table), key);
+            return db.get(family(table), key);
         } catch (RocksDBException failure) {
             throw broken(failure);
         }
