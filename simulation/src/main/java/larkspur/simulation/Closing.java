@@ -145,9 +145,9 @@ final class Closing {
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();
         if (withinReach.size() == history.size()) {
-            failures.addAll(evidence.judge(terms(share), excuses, world.story));
+            failures.addAll(evidence.judge(terms(share), excuses::covers, world.story));
         } else {
-            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), excuses, world.story));
+            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), excuses::covers, world.story));
             failures.addAll(new Evidence(withinReach, audit, evidence.calls()).earlyRefusals(terms(share)));
         }
     }
@@ -165,6 +165,7 @@ final class Closing {
                 false,
                 world.plan.retryBudget(),
                 new Terms.BacklogLimit(leastBacklog, 0),
+                world.fleet.lastStartMicros(),
                 replaysOfEverything,
                 List.of(world.providers.stock()));
     }

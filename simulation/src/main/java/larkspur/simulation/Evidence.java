@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
@@ -13,11 +14,12 @@ import larkspur.verify.checks.Judge;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
+import larkspur.verify.evidence.OrderEvidence;
 
 /** What the clients were told and what the providers did, for the checks of {@code verify}. */
 record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) {
     /** Returns the broken promises. The life of the first order that one names is added to the story. */
-    List<String> judge(Terms terms, Excuses excuses, Story story) {
+    List<String> judge(Terms terms, BiPredicate<OrderEvidence, String> excuses, Story story) {
         Map<String, String> owners = owners();
         Judge judge = examine(terms, owners);
         Findings findings = judge.conclude();
@@ -47,7 +49,7 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
                 .toList();
     }
 
-    private boolean isExcused(String finding, Excuses excuses, Map<String, String> owners) {
+    private boolean isExcused(String finding, BiPredicate<OrderEvidence, String> excuses, Map<String, String> owners) {
         return owners.keySet().stream()
                 .filter(finding::contains)
                 .flatMap(id -> CustomerEvidence.of(
@@ -59,7 +61,7 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
                                 .toList())
                         .orders()
                         .stream())
-                .anyMatch(order -> excuses.covers(order, finding));
+                .anyMatch(order -> excuses.test(order, finding));
     }
 
     private Map<String, String> owners() {
@@ -79,7 +81,7 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
                 calls.stream().collect(Collectors.groupingBy(call -> owners.getOrDefault(call.getOrder(), "nobody")));
         var audits = audit.stream().collect(Collectors.groupingBy(Exchange::getCustomer));
 
-        Judge judge = new Judge(terms);
+        Judge judge = Judge.keepingEveryExample(terms);
         Stream.concat(audits.keySet().stream(), ledgers.keySet().stream())
                 .distinct()
                 .sorted()

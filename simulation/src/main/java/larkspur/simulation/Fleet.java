@@ -88,6 +88,7 @@ final class Fleet {
     private final Poison poison;
     private final Leaders leaders;
     private ClusterSettings settings;
+    private long lastStartMicros;
 
     Fleet(
             Plan plan,
@@ -131,6 +132,10 @@ final class Fleet {
 
     Leaders leaders() {
         return leaders;
+    }
+
+    long lastStartMicros() {
+        return lastStartMicros;
     }
 
     /** Those that are up, or are to be started again. */
@@ -274,6 +279,7 @@ final class Fleet {
     private void boot(SimulatedProcess process, Stores stores) {
         int node = process.node();
         Host host = host(node);
+        lastStartMicros = story.micros();
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
         InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));

@@ -64,7 +64,7 @@ public record Verifier(
                             .map(history -> history.folder().getFileName().toString())
                             .collect(Collectors.toSet()),
                     histories.stream().map(history -> history.run().getSeed()).collect(Collectors.toSet()),
-                    notes(histories, gatherer),
+                    notes(histories, gatherer, terms),
                     tally);
         }
     }
@@ -91,7 +91,8 @@ public record Verifier(
     }
 
     private Terms terms(Gatherer gatherer, List<History> histories) throws IOException {
-        JsonNode backlog = gatherer.cluster().path("backlog");
+        JsonNode cluster = gatherer.cluster();
+        JsonNode backlog = cluster.path("backlog");
         boolean limitApplies = backlog.path("limit").isNumber()
                 && backlog.path("unanswered_shards").isEmpty()
                 && histories.stream().allMatch(Verifier::spreadsEvenly);
@@ -111,6 +112,7 @@ public record Verifier(
                                 backlog.path("limit").asLong(),
                                 backlog.path("accepted").asLong(0))
                         : null,
+                gatherer.lastStartMicros(cluster),
                 replays,
                 gatherer.stock());
     }
@@ -124,7 +126,7 @@ public record Verifier(
                 && customers.path("hot_share").asDouble(0) <= 0.01;
     }
 
-    private static List<String> notes(List<History> histories, Gatherer gatherer) {
+    private static List<String> notes(List<History> histories, Gatherer gatherer, Terms terms) {
         List<String> notes = new ArrayList<>();
         notes.add("P8 to P11 and P21 are judged only in part, and P22 to P27 need other evidence: see docs/testing.md");
         for (History history : histories) {
@@ -132,6 +134,9 @@ public record Verifier(
                 notes.add("The load of " + history.folder().getFileName()
                         + " was cut short or still runs, so its last orders may count as in no history");
             }
+        }
+        if (terms.lastStartMicros() == null) {
+            notes.add("A node doesn't say when it started, so no `charge: unknown` was held against the restarts");
         }
         notes.addAll(gatherer.clockNotes());
         long untraced = gatherer.untraced();

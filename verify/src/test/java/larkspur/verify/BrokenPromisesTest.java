@@ -115,6 +115,10 @@ class BrokenPromisesTest {
                                 .end(confirmed().setReplays(1)),
                         P6),
                 breaks(
+                        "unstuck by a late result",
+                        accepted().read(60_000, stuck()).served(70_000).end(confirmed()),
+                        P6),
+                breaks(
                         "unstuck by nothing",
                         accepted()
                                 .read(60_000, stuck())

@@ -36,6 +36,8 @@ final class FakeCluster implements AutoCloseable {
     /** Of teapots. */
     volatile int stock = 1_000;
 
+    volatile double uptimeSeconds = 1;
+
     final Set<String> methods = ConcurrentHashMap.newKeySet();
 
     private final Set<String> asked = ConcurrentHashMap.newKeySet();
@@ -73,7 +75,10 @@ final class FakeCluster implements AutoCloseable {
             return json(401, "{}");
         }
         if (request.path().equals("/v1/cluster")) {
-            return json(200, "{}");
+            return json(200, "{\"nodes\":[{\"url\":\"" + url(node) + "\"}]}");
+        }
+        if (request.path().equals("/metrics")) {
+            return json(200, "process_uptime_seconds " + uptimeSeconds + "\n");
         }
         if (request.path().equals("/v1/topology")) {
             return json(

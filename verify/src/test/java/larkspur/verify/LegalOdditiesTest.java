@@ -121,9 +121,6 @@ class LegalOdditiesTest {
                                 .read(80_000, stuck().setVersion(11).setHold("none"))
                                 .end(confirmed().setReplays(1))),
                 holds(
-                        "a late result frees a stuck order",
-                        accepted().read(60_000, stuck()).served(70_000).end(confirmed())),
-                holds(
                         "stuck with a hold that it shows",
                         accepted()
                                 .did(100, "authorize")

@@ -60,6 +60,7 @@ final class Story {
     Duration retryBudget = Duration.ofMinutes(1);
     Terms.BacklogLimit limit;
     boolean allowStuck;
+    Long lastStartMicros;
 
     private String key = "k1";
     private String id = "o1";
@@ -226,6 +227,11 @@ final class Story {
         return this;
     }
 
+    Story lastNodeStarted(long at) {
+        lastStartMicros = at * 1_000;
+        return this;
+    }
+
     Story replayAll(long at) {
         replays.add(at * 1_000);
         return this;
@@ -246,7 +252,7 @@ final class Story {
     }
 
     Judge judge(CustomerEvidence evidence) {
-        Terms terms = new Terms(clockError, allowStuck, retryBudget, limit, replays, List.of(stock));
+        Terms terms = new Terms(clockError, allowStuck, retryBudget, limit, lastStartMicros, replays, List.of(stock));
         Judge part = new Judge(terms);
         part.judge(evidence);
         Judge whole = new Judge(terms);

@@ -83,6 +83,13 @@ class UncertainPaymentTest {
                         happy().read(110, authorized())
                                 .read(130, unchecked(authorized(), 3))
                                 .read(150, authorized().setVersion(4))),
+                breaks(
+                        "unknown after a restart",
+                        happy().read(130, unchecked(authorized(), 3)).lastNodeStarted(120)),
+                breaks(
+                        "unknown with no restart",
+                        happy().read(130, unchecked(authorized(), 3)).lastNodeStarted(-5_000),
+                        P15),
                 breaks("unknown claims nothing about a capture", happy().read(500, unchecked(confirmed(), 40))),
                 breaks(
                         "stuck and unknown, then checked",

@@ -112,6 +112,19 @@ class VerifyCommandTest {
     }
 
     @Test
+    void anUnknownChargePassesOnlyIfANodeHasStartedSinceTheOrderWasPlaced() throws IOException {
+        record(Story.happy()
+                .read(130, Story.authorized().setVersion(3).setHold("unknown").setCharge("unknown")));
+        cluster.orders.add(confirmed().build());
+
+        assertThat(verify()).as("%s%s", out, err).isZero();
+        // A story's times count from 1970.
+        cluster.uptimeSeconds = System.currentTimeMillis() / 1e3 + 3_600;
+        assertThat(verify()).isEqualTo(1);
+        assertThat(out.toString()).contains("no node has started since it was placed");
+    }
+
+    @Test
     void reportsALostOrder() throws IOException {
         record(Story.happy());
 

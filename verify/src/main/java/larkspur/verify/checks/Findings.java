@@ -8,7 +8,7 @@ import larkspur.verify.evidence.OrderEvidence;
 
 /** How much was checked of each promise, how often it was broken, and the first few cases. For one thread. */
 public final class Findings {
-    private static final int EXAMPLES = 5;
+    static final int EXAMPLES = 5;
 
     private static final class Count {
         long checked;
@@ -17,6 +17,21 @@ public final class Findings {
     }
 
     private final Map<Promise, Count> counts = new EnumMap<>(Promise.class);
+
+    private final transient int mostExamples;
+
+    Findings() {
+        this(EXAMPLES);
+    }
+
+    Findings(int mostExamples) {
+        this.mostExamples = mostExamples;
+    }
+
+    /** With nothing counted, and room for as many examples as this has. */
+    Findings blank() {
+        return new Findings(mostExamples);
+    }
 
     public long checked(Promise promise) {
         return countOf(promise).checked;
@@ -47,7 +62,7 @@ public final class Findings {
     void flag(Promise promise, String what) {
         Count count = countOf(promise);
         count.violations++;
-        if (count.examples.size() < EXAMPLES) {
+        if (count.examples.size() < mostExamples) {
             count.examples.add(what);
         }
     }
@@ -57,7 +72,7 @@ public final class Findings {
             Count ours = countOf(promise);
             ours.checked += theirs.checked;
             ours.violations += theirs.violations;
-            theirs.examples.stream().limit(EXAMPLES - ours.examples.size()).forEach(ours.examples::add);
+            theirs.examples.stream().limit(mostExamples - ours.examples.size()).forEach(ours.examples::add);
         });
     }
 

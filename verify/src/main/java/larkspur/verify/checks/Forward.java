@@ -8,7 +8,6 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
-import larkspur.verify.evidence.Step;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ final class Forward {
                 if (!inTime && earlier.order().getVersion() >= later.order().getVersion()) {
                     continue;
                 }
-                String back = stepBack(order, earlier.first(), later, terms);
+                String back = stepBack(earlier.first(), later.first());
                 if (back != null) {
                     findings.flag(
                             inTime ? P6 : CONTRACT,
@@ -44,8 +43,7 @@ final class Forward {
         }
     }
 
-    private static @Nullable String stepBack(OrderEvidence order, Sighting from, State next, Terms terms) {
-        Sighting to = next.first();
+    private static @Nullable String stepBack(Sighting from, Sighting to) {
         SeenOrder was = from.order();
         SeenOrder is = to.order();
         if (from.isFinal() && !to.is(was.getStatus())) {
@@ -71,25 +69,9 @@ final class Forward {
         if (is.getVersion() < was.getVersion()) {
             return "its version went back";
         }
-        if (from.is("stuck")
-                && !to.is("stuck")
-                && !to.is("cancelled")
-                && is.getReplays() == was.getReplays()
-                && !hasLateResult(order, from, to, terms)) {
-            return "it left stuck with neither a replay nor a late result";
+        if (from.is("stuck") && !to.is("stuck") && !to.is("cancelled") && is.getReplays() == was.getReplays()) {
+            return "it left stuck with no replay";
         }
         return null;
-    }
-
-    private static boolean hasLateResult(OrderEvidence order, Sighting stuck, Sighting next, Terms terms) {
-        for (Step step : Step.values()) {
-            if (step.word.equals(stuck.order().getStep())) {
-                return order.calls(step.operation).stream()
-                        .anyMatch(
-                                call -> (call.getExecuted() || call.getResult().equals(step.refusal))
-                                        && !terms.before(next.answeredMicros(), call.getExecutedMicros()));
-            }
-        }
-        return false;
     }
 }

@@ -10,6 +10,7 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
 import larkspur.verify.evidence.Step;
@@ -40,6 +41,7 @@ final class Honesty {
                 findings.flag(P15, order, Words.of(state.first()) + ", but no ledger had " + unfounded + " by then");
             }
         }
+        checkUnknownCharge(order, terms, findings);
         Sighting end = order.end();
         if (end != null && isBehind(order, end)) {
             findings.flag(P15, order, "the ledgers are done with it, but it still shows " + Words.of(end.order()));
@@ -47,6 +49,24 @@ final class Honesty {
         if (end != null && end.is("stuck") && !end.knowsCharge()) {
             findings.flag(P12, order, "it ended stuck without knowing its charge: " + Words.of(end.order()));
         }
+    }
+
+    /** Only a restart makes the pipeline unsure of a charge, and only for the orders that it had by then. */
+    private static void checkUnknownCharge(OrderEvidence order, Terms terms, Findings findings) {
+        Long lastStart = terms.lastStartMicros();
+        Origin origin = order.origin();
+        if (lastStart == null
+                || origin == null
+                || !terms.before(lastStart, origin.intent().firstSentMicros())) {
+            return;
+        }
+        order.sightings().stream()
+                .filter(sighting -> !sighting.knowsCharge())
+                .findFirst()
+                .ifPresent(sighting -> findings.flag(
+                        sighting.is("stuck") ? P12 : P15,
+                        order,
+                        Words.of(sighting) + ", but no node has started since it was placed"));
     }
 
     /** What the sighting denies, although the ledger has it. */

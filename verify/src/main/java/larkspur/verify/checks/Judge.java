@@ -15,14 +15,25 @@ import larkspur.verify.evidence.Walk;
  */
 public final class Judge {
     private final Terms terms;
-    private final Tally tally = new Tally();
-    private final Findings findings = tally.findings;
+    private final Tally tally;
+    private final Findings findings;
     private final Stock stock;
 
     public Judge(Terms terms) {
+        this(terms, new Tally());
+    }
+
+    private Judge(Terms terms, Tally tally) {
         this.terms = terms;
+        this.tally = tally;
+        this.findings = tally.findings;
         this.stock = new Stock(terms.stock(), tally.sales);
         terms.replayAllMicros().forEach(tally.unreached::replayed);
+    }
+
+    /** For a caller that sets some findings aside, since the first few could then hide a later one. */
+    public static Judge keepingEveryExample(Terms terms) {
+        return new Judge(terms, new Tally(Integer.MAX_VALUE));
     }
 
     public void judge(CustomerEvidence customer) {

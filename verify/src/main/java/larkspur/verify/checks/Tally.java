@@ -8,11 +8,19 @@ import org.jspecify.annotations.Nullable;
  * orders. Tallies of different customers add up, also after a trip through a file, whose format is these classes' fields.
  */
 public final class Tally {
-    final Findings findings = new Findings();
+    final Findings findings;
     final Census census = new Census();
     final Backlog backlog = new Backlog();
     final Sales sales = new Sales();
     final Unreached unreached = new Unreached();
+
+    public Tally() {
+        this(Findings.EXAMPLES);
+    }
+
+    Tally(int mostExamples) {
+        findings = new Findings(mostExamples);
+    }
 
     public void add(Tally other) {
         findings.add(other.findings);
@@ -29,7 +37,7 @@ public final class Tally {
 
     /** Those findings, and the ones that need sums. The tally must be of all customers. */
     public Findings conclude(Duration clockError, Terms.@Nullable BacklogLimit limit) {
-        Findings all = new Findings();
+        Findings all = findings.blank();
         all.add(findings);
         sales.conclude(all);
         backlog.conclude(limit, all);

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowStuck whether an order may still be stuck at the end
  * @param retryBudget null if unknown, and then P11 is not judged
  * @param backlogLimit null if unknown, and then P8 is not judged
+ * @param lastStartMicros the latest time at which a node can have started, or null if a node doesn't say
  * @param replayAllMicros when each acknowledged replay of everything was sent
  * @param stock the stock ledger of each of the warehouse's regions
  */
@@ -22,6 +23,7 @@ public record Terms(
         boolean allowStuck,
         @Nullable Duration retryBudget,
         @Nullable BacklogLimit backlogLimit,
+        @Nullable Long lastStartMicros,
         List<Long> replayAllMicros,
         List<List<StockSetting>> stock) {
 
@@ -35,6 +37,7 @@ public record Terms(
                 allowStuck,
                 retryBudget,
                 backlogLimit,
+                lastStartMicros,
                 replayAllMicros,
                 stock);
     }

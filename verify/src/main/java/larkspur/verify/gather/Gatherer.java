@@ -31,6 +31,7 @@ import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.StockSetting;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -93,6 +94,12 @@ public final class Gatherer implements AutoCloseable {
             }
         }
         throw new IOException("Can't reach the cluster with this operator key. " + last);
+    }
+
+    /** The latest time at which one of the listed nodes can have started, or null unless each tells how long it has run. */
+    public @Nullable Long lastStartMicros(JsonNode cluster) {
+        Duration shortest = Uptimes.shortest(cluster.path("nodes"), target);
+        return shortest == null ? null : timeline.latest(Timeline.AUDIT, clock.micros()) - shortest.toNanos() / 1_000;
     }
 
     /** By the warehouse's regions. */

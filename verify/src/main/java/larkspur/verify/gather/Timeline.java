@@ -87,6 +87,11 @@ public final class Timeline {
         return micros + runs.get(run).at(micros).least();
     }
 
+    /** The latest that a time of this run can have been. */
+    long latest(int run, long micros) {
+        return micros + runs.get(run).at(micros).most();
+    }
+
     public CustomerEvidence evidence(String customer, List<Exchange> history, List<Exchange> audit, List<Call> calls) {
         int bucket = Buckets.of(customer);
         Offsets payment = offsetsOf(new Region(ClockOffset.Provider.PAYMENT, Buckets.shardOf(bucket, paymentRegions)));
@@ -147,10 +152,7 @@ public final class Timeline {
         return exchanges.stream()
                 .map(exchange -> exchange.toBuilder()
                         .setSentMicros(earliest(exchange.getRun(), exchange.getSentMicros()))
-                        .setAnsweredMicros(exchange.getAnsweredMicros()
-                                + runs.get(exchange.getRun())
-                                        .at(exchange.getAnsweredMicros())
-                                        .most())
+                        .setAnsweredMicros(latest(exchange.getRun(), exchange.getAnsweredMicros()))
                         .build())
                 .toList();
     }

@@ -1,0 +1,38 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import larkspur.simulators.v1.Call;
+import larkspur.testkit.Simulation;
+import larkspur.verify.checks.Terms;
+import org.junit.jupiter.api.Test;
+
+class EvidenceTest {
+    @Test
+    void excusedFindingsHideNoLaterOne() {
+        List<Call> holdsOfLostOrders = IntStream.rangeClosed(1, 9)
+                .mapToObj(number -> Call.newBuilder()
+                        .setOrder("order-" + number)
+                        .setCustomer("customer-" + number)
+                        .setOperation("authorize")
+                        .setResult("authorized")
+                        .setExecuted(true)
+                        .build())
+                .toList();
+
+        List<String> broken = new Evidence(List.of(), List.of(), holdsOfLostOrders)
+                .judge(
+                        new Terms(Duration.ZERO, false, null, null, null, List.of(), List.of(List.of())),
+                        (order, _) -> !order.id().equals("order-9"),
+                        new Story(new Simulation(1).loop()));
+
+        assertThat(broken)
+                .filteredOn(finding -> finding.startsWith("P2 "))
+                .singleElement()
+                .asString()
+                .contains("order-9");
+    }
+}
