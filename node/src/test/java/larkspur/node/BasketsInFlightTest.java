@@ -60,8 +60,11 @@ class BasketsInFlightTest {
     }
 
     private HttpClient.Result provider(HttpRequest request) {
-        int status = warehouseBusy && request.path().equals("/v1/reserve") ? 429 : 200;
-        String body = "{\"result\": \"%s\", \"tracking_number\": \"T1\"}".formatted(YES.get(request.path()));
-        return HttpResponse.of(status, "application/json", body.getBytes(UTF_8));
+        if (warehouseBusy && request.path().equals("/v1/reserve")) {
+            return LoneNode.refusal(429, request);
+        }
+        String body = "{\"result\": \"%s\", \"tracking_number\": \"T1\", \"expires_at\": \"2027-01-12T12:00:00Z\"}"
+                .formatted(YES.get(request.path()));
+        return HttpResponse.of(200, "application/json", body.getBytes(UTF_8));
     }
 }

@@ -1,6 +1,5 @@
 package larkspur.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,7 +19,6 @@ import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Status;
 import larkspur.platform.Buckets;
-import larkspur.transport.HttpResponse;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -38,8 +36,7 @@ class ExtremesTest {
             .build();
 
     /** The provider calls every request invalid, so each order becomes a dead letter. */
-    private final LoneNode node =
-            new LoneNode(List.of(), Optional.empty(), _ -> HttpResponse.of(400, "text/plain", "no".getBytes(UTF_8)));
+    private final LoneNode node = new LoneNode(List.of(), Optional.empty(), request -> LoneNode.refusal(400, request));
 
     @ParameterizedTest
     @ValueSource(ints = {0, 0xFF, 0xFF00, 0xFFFF})

@@ -2,6 +2,7 @@ package larkspur.node;
 
 import com.google.protobuf.ByteString;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +36,7 @@ import larkspur.testkit.Simulation;
 import larkspur.testkit.TappedStores;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
 
 /** A simulated cluster of one node and one shard, whose rows can be given and taken as text: service, table, key, value. */
 final class LoneNode {
@@ -89,6 +91,12 @@ final class LoneNode {
                 })
                 .start(0);
         simulation.runUntil(() -> led != null, Duration.ofMinutes(1));
+    }
+
+    /** The provider's own, which says that the call did nothing. */
+    static HttpResponse refusal(int status, HttpRequest call) {
+        String body = "{\"not_executed\": \"" + call.headers().get("idempotency-key") + "\"}";
+        return HttpResponse.of(status, "application/json", body.getBytes(StandardCharsets.UTF_8));
     }
 
     /** The providers take this long to answer at one path. */

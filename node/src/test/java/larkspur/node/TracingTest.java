@@ -126,7 +126,9 @@ class TracingTest {
             return json(200, "{\"verdicts\": []}");
         }
         String result = results.get(operation(request));
-        return result == null ? json(500, "{}") : json(200, "{\"result\": \"" + result + "\"}");
+        return result == null
+                ? json(500, "{}")
+                : json(200, "{\"result\": \"" + result + "\", \"expires_at\": \"2027-01-12T12:00:00Z\"}");
     }
 
     private static String operation(HttpRequest request) {

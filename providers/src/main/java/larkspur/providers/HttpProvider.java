@@ -26,6 +26,7 @@ public final class HttpProvider implements Provider {
     private final List<HttpClient> regions;
     private final Duration timeout;
     private final CallBodies bodies = new CallBodies();
+    private final Verdicts verdicts = new Verdicts();
 
     private final Map<Call.Operation, String> paths = new HashMap<>();
     /** A ping names no customer, so it goes where a call last failed. */
@@ -42,30 +43,25 @@ public final class HttpProvider implements Provider {
     public void send(Subject order, Call call, Consumer<Answer> callback) {
         String id = new OrderRef(order.key()).id();
         String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
-        Headers headers = traced(order, JSON.with("idempotency-key", call.key().text(id, call.operation())));
+        String key = call.key().text(id, call.operation());
+        Headers headers = traced(order, JSON.with("idempotency-key", key));
         exchange(
                 order,
                 new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)),
-                Verdicts::read,
+                response -> answerToCall(path, key, response),
                 callback);
     }
 
     @Override
     public void close(Subject order, Call call, Consumer<Answer> callback) {
         String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
-        lookUp(
-                order,
-                call,
-                answer -> callback.accept(
-                        answer instanceof Listed listed ? Verdicts.find(listed.verdicts(), key) : answer));
+        lookUp(order, key, json -> verdicts.find(json, key), callback);
     }
 
     @Override
     public void lookUp(Subject order, @Nullable Call closing, Consumer<Answer> callback) {
         String id = new OrderRef(order.key()).id();
-        String close = closing == null ? "" : closing.key().text(id, closing.operation());
-        HttpRequest lookup = HttpRequest.post(LOOK_UP, traced(order, JSON), bodies.lookUp(order, id, close));
-        exchange(order, lookup, Verdicts::list, callback);
+        lookUp(order, closing == null ? "" : closing.key().text(id, closing.operation()), verdicts::list, callback);
     }
 
     @Override
@@ -76,13 +72,26 @@ public final class HttpProvider implements Provider {
                 result -> callback.accept(result instanceof HttpResponse response && response.status() == 200));
     }
 
+    private void lookUp(Subject order, String close, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+        byte[] body = bodies.lookUp(order, new OrderRef(order.key()).id(), close);
+        exchange(
+                order,
+                HttpRequest.post(LOOK_UP, traced(order, JSON), body),
+                response -> answerToLookUp(response, reader),
+                callback);
+    }
+
     private void exchange(
-            Subject order, HttpRequest request, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+            Subject order, HttpRequest request, Function<HttpResponse, Answer> reader, Consumer<Answer> callback) {
         HttpClient region = regions.get(Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size()));
         // The request itself is not kept for as long as the provider takes.
         String path = request.path();
         region.send(request, timeout, result -> {
-            Answer answer = answer(path, result, reader);
+            Answer answer = switch (result) {
+                case HttpClient.NotSent(String cause) -> new Refused(path + " was not sent: " + cause);
+                case HttpClient.InDoubt(String cause) -> new InDoubt(path + " was not answered: " + cause);
+                case HttpResponse response -> reader.apply(response);
+            };
             if (answer instanceof Refused || answer instanceof InDoubt || answer instanceof Unusable) {
                 suspect = region;
             }
@@ -94,23 +103,31 @@ public final class HttpProvider implements Provider {
         return order.traceparent().isEmpty() ? headers : headers.with("traceparent", order.traceparent());
     }
 
-    private static Answer answer(String path, HttpClient.Result result, Function<byte[], Answer> reader) {
-        return switch (result) {
-            case HttpClient.NotSent(String cause) -> new Refused(path + " was not sent: " + cause);
-            case HttpClient.InDoubt(String cause) -> new InDoubt(path + " was not answered: " + cause);
-            // A look-up that is turned down says nothing of the call that it is about.
-            case HttpResponse response
-            when path.equals(LOOK_UP) && response.status() / 100 == 4 && response.status() != 429 ->
-                new Unusable(describe(path, response));
-            case HttpResponse response ->
-                switch (response.status()) {
-                    case 200 -> reader.apply(response.body());
-                    case 429 -> new Throttled();
-                    case 503 -> new Refused(describe(path, response));
-                    case 400 -> new Invalid(describe(path, response));
-                    // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
-                    default -> new InDoubt(describe(path, response));
-                };
+    /** A proxy can give any status after it has passed the call on, so only the body can show that nothing executed. */
+    private Answer answerToCall(String path, String key, HttpResponse response) {
+        if (response.status() == 200) {
+            return verdicts.read(response.body());
+        }
+        boolean inDoubt = !Verdicts.saysNotExecuted(response.body(), key);
+        String error = describe(path, response);
+        return switch (response.status()) {
+            case 400 -> new Invalid(error, inDoubt);
+            case 429 -> new Throttled(inDoubt);
+            case 503 -> inDoubt ? new InDoubt(error) : new Refused(error);
+            // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
+            default -> new InDoubt(error);
+        };
+    }
+
+    /** A look-up that is turned down says nothing of the call that it is about. */
+    private static Answer answerToLookUp(HttpResponse response, Function<byte[], Answer> reader) {
+        return switch (response.status()) {
+            case 200 -> reader.apply(response.body());
+            case 429 -> new Throttled(false);
+            default ->
+                response.status() / 100 == 4
+                        ? new Unusable(describe(LOOK_UP, response))
+                        : new InDoubt(describe(LOOK_UP, response));
         };
     }
 

@@ -77,18 +77,91 @@ class HttpProviderTest {
     }
 
     @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "{'code':'down','not_executed':'k1'} | false",
+                "{'not_executed':'k0'} | true",
+                "{'not_executed':true} | true",
+                "{'not_executed':'k1' | true",
+                "{} | true",
+                "<html> | true"
+            })
+    void aRefusalIsCertainOnlyIfItNamesTheKey(String body, boolean inDoubt) {
+        for (int status : List.of(400, 429, 503)) {
+            answering(response(status, body)).send(ORDER, AUTHORIZE, answers::add);
+        }
+        String down = "/v1/authorize was answered 503";
+        assertThat(answers)
+                .containsExactly(
+                        new Provider.Invalid("/v1/authorize was answered 400", inDoubt),
+                        new Provider.Throttled(inDoubt),
+                        inDoubt ? new Provider.InDoubt(down) : new Provider.Refused(down));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {409, 422, 500, 502})
+    void otherStatusesAreInDoubtWhateverTheySay(int status) {
+        answering(response(status, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, answers::add);
+        assertThat(answers).hasExactlyElementsOfTypes(Provider.InDoubt.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'other':1",
+                "'expires_at':null",
+                "'expiresAt':'2027-01-12T09:30:00Z'",
+                "'expires_at':1799746200",
+                "'expires_at':'2027-01-12T09:30:00'",
+                "'expires_at':'1970-01-01T00:00:00Z'",
+                "'expires_at':{'seconds':1799746200}",
+                "'expires_at':'soon'",
+                "'expires_at':''",
+                "'expires_at':'2027-02-30T00:00:00Z'"
+            })
+    void aHoldWithNoReadableEndIsNotTakenAndTheFieldIsNamed(String field) {
+        String verdict = "{'key':'k1','result':'authorized'," + field + "}";
+        answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
+        Provider listing = answering(response(200, "{'verdicts':[" + verdict + "]}"));
+        listing.close(ORDER, AUTHORIZE, answers::add);
+        listing.lookUp(ORDER, null, answers::add);
+        assertThat(answers)
+                .hasExactlyElementsOfTypes(Provider.InDoubt.class, Provider.Unusable.class, Provider.Unusable.class)
+                .allMatch(answer -> answer.toString().contains("expires_at"));
+    }
+
+    @ParameterizedTest
     @CsvSource({
-        "400,Invalid",
-        "409,InDoubt",
-        "422,InDoubt",
-        "429,Throttled",
-        "500,InDoubt",
-        "502,InDoubt",
-        "503,Refused"
+        "authorized, 1970-01-01T00:00:01.234567890123Z, 1234",
+        "authorized, 1970-01-01t01:00:01.5+01:00, 1500",
+        "authorized, 1972-06-30T23:59:60Z, 78796800000",
+        "declined, '', 0"
     })
-    void onlyDocumentedRefusalsAreCertain(int status, String expected) {
-        answering(response(status, "{}")).send(ORDER, AUTHORIZE, answers::add);
-        assertThat(answers.getFirst().getClass().getSimpleName()).isEqualTo(expected);
+    void anyTimeOfRfc3339IsReadAndOnlyAHoldNeedsOne(String result, String time, long millis) {
+        answering(response(200, "{'result':'" + result + "','expires_at':'" + time + "'}"))
+                .send(ORDER, AUTHORIZE, answers::add);
+        assertThat(answers)
+                .containsExactly(new Provider.Decided(Verdict.newBuilder()
+                        .setResult(result)
+                        .setExpiresAt(millis)
+                        .build()));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"256, true", "257, false"})
+    void aBookingStandsHoweverLongItsTrackingNumber(int letters, boolean kept) {
+        String number = "é".repeat(letters);
+        String verdict = "{'key':'k1','result':'booked','tracking_number':'" + number + "'}";
+        answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, answers::add);
+        assertThat(answers)
+                .hasSize(2)
+                .containsOnly(new Provider.Decided(Verdict.newBuilder()
+                        .setResult("booked")
+                        .setReceipt(kept ? number : "")
+                        .build()));
     }
 
     @ParameterizedTest
@@ -100,9 +173,6 @@ class HttpProviderTest {
                 "[]",
                 "{'result':",
                 "<html>",
-                "{'result':'authorized','expires_at':'soon'}",
-                "{'result':'authorized','expires_at':''}",
-                "{'result':'authorized','expires_at':'2027-02-30T00:00:00Z'}",
                 "{'result':{'result':'authorized'}}",
                 "{'result':'authorized','verdicts':[]} and more",
                 "{'result':'authorized','verdicts':[]",
@@ -118,7 +188,7 @@ class HttpProviderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"result", "tracking_number", "key", "operation"})
+    @ValueSource(strings = {"result", "key", "operation"})
     void anOversizedFieldLeavesTheCallInDoubt(String field) {
         String verdict = "{'key':'k1','result':'booked','" + field + "':'" + "é".repeat(128) + "'}";
         answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);

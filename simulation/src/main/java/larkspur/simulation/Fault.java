@@ -53,7 +53,8 @@ enum Fault {
     /** Any of the simulators' faults, for some operations or orders. */
     PROVIDER_FAULTS,
     PROVIDER_CAPACITY,
-    PROVIDER_400,
+    /** Before a provider. It drops keys, and answers 400, 429 or 503 to calls that have executed. */
+    BROKEN_PROXY,
     /** For one node or all, it is down or is an empty folder. */
     ARCHIVE_AWAY,
     /** It acknowledges writes that it drops or damages. */

@@ -354,10 +354,11 @@ final class Fleet {
     }
 
     private HttpClient client(SimulatedProcess process, Provider provider) {
-        HttpClient connection = wire.connect(process.loop(), () -> providers.server(provider));
+        HttpClient connection =
+                providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.server(provider)));
         return plant.providerClient(
                 (request, timeout, callback) -> {
-                    connection.send(providers.throughProxy(provider, request), timeout, callback);
+                    connection.send(request, timeout, callback);
                     cues.happened(Cues.Moment.CALLED_A_PROVIDER, process.node());
                 },
                 process.loop());

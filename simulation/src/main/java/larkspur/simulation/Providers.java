@@ -20,6 +20,7 @@ import larkspur.simulators.Simulator;
 import larkspur.simulators.v1.Call;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.verify.evidence.StockSetting;
@@ -42,6 +43,7 @@ final class Providers {
 
     private final Map<Provider, Long> sent = new EnumMap<>(Provider.class);
     private final Set<Provider> losingKeys = EnumSet.noneOf(Provider.class);
+    private final Set<Provider> refusingAfterwards = EnumSet.noneOf(Provider.class);
     private boolean decliningEveryCard;
 
     Providers(Simulation simulation, Story story) {
@@ -104,10 +106,20 @@ final class Providers {
 
     /** A broken proxy drops some calls' keys, which is how a sound request comes to be answered 400. */
     void setLosingKeys(Provider provider, boolean losing) {
-        if (losing) {
-            losingKeys.add(provider);
+        set(losingKeys, provider, losing);
+    }
+
+    /** It loses keys, and also puts refusals of its own in the place of some answers, when the call has executed. */
+    void setBrokenProxy(Provider provider, boolean broken) {
+        setLosingKeys(provider, broken);
+        set(refusingAfterwards, provider, broken);
+    }
+
+    private static void set(Set<Provider> providers, Provider provider, boolean member) {
+        if (member) {
+            providers.add(provider);
         } else {
-            losingKeys.remove(provider);
+            providers.remove(provider);
         }
     }
 
@@ -121,7 +133,20 @@ final class Providers {
         return sent.getOrDefault(provider, 0L);
     }
 
-    HttpRequest throughProxy(Provider provider, HttpRequest request) {
+    HttpClient throughProxy(Provider provider, HttpClient connection) {
+        return (request, timeout, callback) -> connection.send(
+                passedOn(provider, request), timeout, result -> callback.accept(passedBack(provider, result)));
+    }
+
+    private HttpClient.Result passedBack(Provider provider, HttpClient.Result result) {
+        if (!refusingAfterwards.contains(provider) || !(result instanceof HttpResponse) || !dice.chance(0.4)) {
+            return result;
+        }
+        story.count("refusals by a proxy that had passed the call on", 1);
+        return new HttpResponse(dice.oneOf(400, 429, 503), Headers.NONE, new byte[0]);
+    }
+
+    private HttpRequest passedOn(Provider provider, HttpRequest request) {
         sent.merge(provider, 1L, Long::sum);
         if (decliningEveryCard && request.path().equals("/v1/authorize")) {
             String body = new String(request.body(), StandardCharsets.UTF_8).replace("\"tok_", '"' + DECLINED + "tok_");

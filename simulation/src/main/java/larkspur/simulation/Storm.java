@@ -248,12 +248,12 @@ final class Storm {
                 control(provider, "settings", "{'capacity':" + dice.oneOf(1, 5, 30) + "}", "{'capacity':null}");
             case ARCHIVE_AWAY -> archive(fault, node, dice.oneOf(Vaults.Trouble.DOWN, Vaults.Trouble.UNMOUNTED));
             case ARCHIVE_LOSES_WRITES -> archive(fault, node, Vaults.Trouble.LOSING_WRITES);
-            case PROVIDER_400 ->
+            case BROKEN_PROXY ->
                 told(
                         fault,
                         " at " + provider,
-                        () -> providers.setLosingKeys(provider, true),
-                        () -> providers.setLosingKeys(provider, false));
+                        () -> providers.setBrokenProxy(provider, true),
+                        () -> providers.setBrokenProxy(provider, false));
         };
     }
 

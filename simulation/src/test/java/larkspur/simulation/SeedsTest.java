@@ -42,6 +42,7 @@ class SeedsTest {
                         "archive writes lost",
                         "calls looked_up",
                         "calls throttled",
+                        "refusals by a proxy that had passed the call on",
                         "placing answered 503 backlog_full",
                         "restores of all nodes",
                         "runs with short holds",

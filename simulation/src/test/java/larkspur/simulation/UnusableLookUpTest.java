@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import larkspur.load.v1.SeenOrder;
@@ -12,6 +14,7 @@ import larkspur.platform.Loop;
 import larkspur.simulators.v1.Call;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -82,6 +85,24 @@ class UnusableLookUpTest {
                             .filteredOn(call -> !call.getClose().isEmpty())
                             .hasSizeGreaterThan(2)
                             .allMatch(lookUp -> lookUp.getClose().equals(sent.getKey())));
+        });
+    }
+
+    @Test
+    void twoUnusableAnswersFarApartParkNothing() {
+        Deque<Integer> statuses = new ArrayDeque<>(List.of(404));
+        FaultyAdapter adapter = new FaultyAdapter(response ->
+                new HttpResponse(statuses.isEmpty() ? 500 : statuses.pop(), response.headers(), new byte[0]));
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
+            shop.fail("lose_reply capture");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(320);
+            statuses.add(404);
+            shop.idle(70);
+            assertThat(statuses).isEmpty();
+            adapter.fixed = true;
+            shop.idle(70);
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
 

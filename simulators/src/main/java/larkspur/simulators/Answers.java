@@ -24,7 +24,11 @@ final class Answers {
             @Nullable Instant expiresAt,
             @Nullable String trackingNumber) {}
 
-    private record Problem(int status, String code, String detail) {}
+    private record Problem(
+            int status,
+            String code,
+            String detail,
+            @Nullable String notExecuted) {}
 
     private Answers() {}
 
@@ -33,7 +37,17 @@ final class Answers {
     }
 
     static HttpResponse problem(int status, String code, String detail) {
-        return HttpResponse.of(status, "application/problem+json", Json.bytes(new Problem(status, code, detail)));
+        return of(new Problem(status, code, detail, null));
+    }
+
+    /**
+     * @param flaw why the call is invalid, if it is
+     * @param unusedKey the call's key, if nothing has executed under it
+     */
+    static HttpResponse refusal(Result result, @Nullable String flaw, @Nullable String unusedKey) {
+        int status = Objects.requireNonNull(result.status);
+        String detail = result == Result.INVALID ? Objects.requireNonNull(flaw) : meaning(status);
+        return of(new Problem(status, result.toString(), detail, unusedKey));
     }
 
     static HttpResponse invalid(String detail) {
@@ -65,6 +79,10 @@ final class Answers {
                         .map(line -> new Verdict(
                                 line.key(), line.operation(), line.result(), line.expiresAt(), line.trackingNumber()))
                         .toList()));
+    }
+
+    private static HttpResponse of(Problem problem) {
+        return HttpResponse.of(problem.status, "application/problem+json", Json.bytes(problem));
     }
 
     private static String meaning(int status) {

@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
@@ -186,7 +185,7 @@ final class Desk {
     /** Writes the call's line, and answers once that is safe and the latency has passed. */
     private void record(Call call, @Nullable Claim claim, Outcome outcome, Reading decided, Duration latency) {
         Request request = call.request;
-        HttpResponse answer = answer(call, heard(call, outcome));
+        HttpResponse answer = answer(call, claim, heard(call, outcome));
         Instant now = decided.wall();
         Instant due = call.received.wall().plus(latency);
         Instant answerAt = due.isAfter(now) ? due : now;
@@ -214,10 +213,14 @@ final class Desk {
         books.afterWritten(() -> alarms.at(answerNanos, () -> finish(call, claim, answer, answerNanos)));
     }
 
-    private @Nullable HttpResponse answer(Call call, Outcome heard) {
+    private @Nullable HttpResponse answer(Call call, @Nullable Claim claim, Outcome heard) {
         if (heard.result().status == null || call.suffers(Fault.LOSE_REPLY) || call.suffers(Fault.LATE)) return null;
         if (call.suffers(Fault.GARBAGE)) return Answers.GARBAGE;
-        if (heard.result() == Result.INVALID) return Answers.invalid(Objects.requireNonNull(call.request.flaw()));
+        if (heard.result().isRefusal()) {
+            String key = call.request.key();
+            return Answers.refusal(
+                    heard.result(), call.request.flaw(), key != null && keys.isUnused(key, claim) ? key : null);
+        }
         if (heard.result() == Result.LOOKED_UP)
             return Answers.verdicts(books.linesOf(call.request.contents().order()));
         return Answers.of(heard);

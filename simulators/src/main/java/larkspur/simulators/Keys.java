@@ -4,9 +4,11 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import larkspur.simulators.v1.Effect;
 import larkspur.simulators.v1.KeyRecord;
 import larkspur.simulators.v1.SavedAnswer;
+import org.jspecify.annotations.Nullable;
 
 /** Idempotency keys: which are running, which are blocked, and what each repeats until it is forgotten. */
 final class Keys {
@@ -85,6 +87,11 @@ final class Keys {
     /** Forgets, for good, the keys that have outlived the present setting. Returns the newest time that is forgotten. */
     Instant forgetOld(Instant now) {
         return books.forgetKeysUpTo(now.minus(Micros.seconds(conditions.settings.keyLifetimeS())));
+    }
+
+    /** Whether no call but the one with this claim, if any, has got as far as the key. */
+    boolean isUnused(String key, @Nullable Claim own) {
+        return Objects.equals(running.get(key), own) && !get(key).hasSaved();
     }
 
     KeyRecord get(String key) {

@@ -42,6 +42,10 @@ enum Result {
         return status != null && status == 200 && this != BLOCKED && this != LOOKED_UP;
     }
 
+    boolean isRefusal() {
+        return this == INVALID || this == THROTTLED || this == REFUSED || this == COLLAPSED;
+    }
+
     boolean movesMoneyOrGoods() {
         return this == AUTHORIZED
                 || this == CAPTURED

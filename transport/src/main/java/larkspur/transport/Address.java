@@ -66,7 +66,7 @@ final class Address {
         }
     }
 
-    /** A connection that stops here has no calls refused for crossing the server's GOAWAY. */
+    /** A connection that stops here loses no calls by crossing the server's GOAWAY. */
     int requestsPerConnection() {
         return hasPassed(limitUntilNanos) ? Integer.MAX_VALUE : requestsAtGoAway;
     }

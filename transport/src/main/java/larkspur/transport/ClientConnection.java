@@ -10,7 +10,7 @@ interface ClientConnection {
 
     boolean hasCalls();
 
-    /** From here on the call is in doubt until the server answers or disowns it. */
+    /** From here on the call is in doubt until it is answered. */
     void start(Call call, HttpRequest request);
 
     /** Ends the call, and sees to it that no more of its request leaves. */

@@ -20,7 +20,7 @@ import larkspur.transport.HttpClient.NotSent;
 import org.jspecify.annotations.Nullable;
 
 /**
- * HTTP/1.1 on one connection of a client, one call at a time. The protocol can't disown a request, so a call whose connection
+ * HTTP/1.1 on one connection of a client, one call at a time. A call whose connection
  * closes is in doubt, even if the server was only closing it for being idle.
  */
 @SuppressWarnings("FutureReturnValueIgnored")

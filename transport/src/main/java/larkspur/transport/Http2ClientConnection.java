@@ -18,11 +18,13 @@ import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.util.AsciiString;
 import java.util.Objects;
 import larkspur.transport.HttpClient.InDoubt;
-import larkspur.transport.HttpClient.NotSent;
 import larkspur.transport.HttpClient.Result;
 import org.jspecify.annotations.Nullable;
 
-/** HTTP/2 on one connection of a client. A call that has started here is in doubt until the server answers or disowns it. */
+/**
+ * HTTP/2 on one connection of a client. A call that has started here is in doubt until it is answered. RFC 9113, section 8.7, says
+ * that a refused stream and one past a GOAWAY were not processed, but HAProxy also refuses streams that it has passed on.
+ */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientConnection {
     private static final int MAX_BLOCKED_BYTES = 256 << 10;
@@ -36,7 +38,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     private static final InDoubt TIMED_OUT = new InDoubt("timed out");
     private static final InDoubt NO_STATUS = new InDoubt("the answer has no status");
     private static final InDoubt RESET = new InDoubt("the server reset the stream");
-    private static final NotSent REFUSED = new NotSent("the server refused the stream");
+    private static final InDoubt SENT_AWAY = new InDoubt("the server went away");
 
     private final PooledConnection pooled;
     private final Http2Client client;
@@ -216,13 +218,11 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
         }
     }
 
-    /** RFC 9113, section 8.7: a stream that is refused was not processed. */
     @Override
     void onReset(Http2Stream<Call> stream, long errorCode) {
-        finish(stream, errorCode == Http2Error.REFUSED_STREAM.code() && !hasAnswer(stream) ? REFUSED : RESET);
+        finish(stream, RESET);
     }
 
-    /** Nor was one that lies past a GOAWAY. */
     @Override
     void onGoAway(int lastStreamOfServer, long errorCode) {
         if (errorCode == Http2Error.NO_ERROR.code() && lastStreamOfServer < Integer.MAX_VALUE && !wentAway) {
@@ -231,9 +231,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
         }
         pooled.retire();
         for (Http2Stream<Call> stream : streams.after(lastStreamOfServer)) {
-            if (!hasAnswer(stream)) {
-                finish(stream, REFUSED);
-            }
+            finish(stream, SENT_AWAY);
             close(stream);
         }
     }
@@ -305,9 +303,5 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
             openCalls--;
         }
         return call;
-    }
-
-    private static boolean hasAnswer(Http2Stream<Call> stream) {
-        return stream.owner != null && stream.owner.answer != null;
     }
 }

@@ -14,7 +14,7 @@ public interface HttpClient {
     /** How a request ended. */
     sealed interface Result permits HttpResponse, NotSent, InDoubt {}
 
-    /** The server has certainly not acted on the request, and never will. */
+    /** No byte of the request was written, and none will be. */
     record NotSent(String cause) implements Result {}
 
     /** The request may have arrived, or may yet. */

@@ -125,7 +125,7 @@ class Http2ClientTest {
     }
 
     @Test
-    void believesARefusalAndAGoAwayButNoOtherReset() throws IOException {
+    void aWrittenRequestIsInDoubtWhateverEndsItsStream() throws IOException {
         try (ServerSocket listener = Rig.listen()) {
             HttpClient client = new Http2Client(rig.loop, Rig.url(listener.getLocalPort()));
             var results = IntStream.range(0, 4).mapToObj(_ -> send(client, GET)).toList();
@@ -141,7 +141,7 @@ class Http2ClientTest {
 
                 assertThat(results.stream()
                                 .map(result -> result.join().getClass().getSimpleName()))
-                        .containsExactly("NotSent", "InDoubt", "HttpResponse", "NotSent");
+                        .containsExactly("InDoubt", "InDoubt", "HttpResponse", "InDoubt");
                 assertAnsweredOnANewConnection(client, listener);
             }
         }

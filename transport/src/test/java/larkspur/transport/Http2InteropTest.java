@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import larkspur.transport.HttpClient.NotSent;
+import larkspur.transport.HttpClient.InDoubt;
 import larkspur.transport.HttpClient.Result;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -109,7 +109,7 @@ class Http2InteropTest {
                     assertThat(answer.text()).isEqualTo("POST " + path + " " + path.repeat(3000));
                     answered.add(path);
                 } else {
-                    assertThat(results.get(i).join()).isInstanceOf(NotSent.class);
+                    assertThat(results.get(i).join()).isEqualTo(new InDoubt("the server went away"));
                 }
             }
         }

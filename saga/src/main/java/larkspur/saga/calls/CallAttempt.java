@@ -105,21 +105,35 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     @Override
     public void accept(Answer answer) {
-        end(answer, false);
+        if (answer instanceof Provider.Invalid(String error, boolean inDoubt) && inDoubt && store.isCurrent()) {
+            // Only a closed key shows that it was the provider that turned the call down.
+            task.call = task.call.withDoubt(true);
+            close(() -> {
+                task.call = task.call.withNextKey();
+                end(new Provider.Invalid(error, false), false);
+            });
+        } else {
+            end(answer, false);
+        }
     }
 
     /** Closes the key, unless the leader that sent it has passed on its verdict. */
     private void resolve(Optional<Verdict> inherited) {
         if (inherited.isPresent() || !store.isCurrent()) {
             leave(Result.UNUSED, () -> decide(inherited.orElseThrow(), false));
-            return;
+        } else {
+            close(() -> goOnWith(task.call.withNextKey()));
         }
+    }
+
+    private void close(Runnable ifNotExecuted) {
         stage = Stage.SENT;
         permit.countLookup();
         permit.sent();
         outlet.provider().close(task.subject, task.call, answer -> {
             if (answer instanceof Provider.Blocked && store.isCurrent()) {
-                goOnWith(task.call.withNextKey());
+                noteUsable(answer);
+                ifNotExecuted.run();
             } else {
                 end(answer, true);
             }
@@ -129,6 +143,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** Takes the other providers' answer, and asks the call's own. */
     private void lookUpOwn(Answer elsewhere) {
         if (!(elsewhere instanceof Provider.Listed(List<Verdict> others)) || !store.isCurrent()) {
+            noteUsable(elsewhere);
             leave(
                     Result.UNUSED,
                     switch (elsewhere) {
@@ -154,6 +169,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private void reconcile(List<Verdict> verdicts) {
+        task.unusableSince = 0;
         List<Call> next = new ArrayList<>(1);
         RuntimeException failure = store.attempt(tx ->
                 outlet.caller().reconcile(tx, task.subject, task.call, verdicts).ifPresent(next::add));
@@ -176,6 +192,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.handover().answered(task.place.number(), answer);
+        noteUsable(answer);
         Result result = resultOf(answer);
         // A call that ran out of time or lost its connection while this node stood still is no failure of the
         // provider's.
@@ -186,13 +203,16 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
         switch (answer) {
             case Provider.Decided(Verdict verdict) -> decide(verdict, lookedUp);
-            case Provider.Invalid(String error) ->
+            case Provider.Invalid(String error, boolean _) ->
                 conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
             case Provider.Blocked _ -> {
                 task.call = task.call.withNextKey();
                 dispatcher.putBack(task);
             }
-            case Provider.Throttled _ -> dispatcher.putBack(task);
+            case Provider.Throttled(boolean inDoubt) -> {
+                task.call = task.call.withDoubt(inDoubt || task.call.inDoubt());
+                dispatcher.putBack(task);
+            }
             case Provider.Refused(String error) -> fail(error, ownFault);
             case Provider.InDoubt(String error) -> {
                 task.call = task.call.withDoubt(true);
@@ -218,6 +238,13 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             park(String.valueOf(failure.getMessage()));
         } else {
             conclude(failure);
+        }
+    }
+
+    /** Patience runs out only on unusable answers with no other answer between them. */
+    private void noteUsable(Answer answer) {
+        if (!(answer instanceof Provider.Unusable)) {
+            task.unusableSince = 0;
         }
     }
 

@@ -33,14 +33,22 @@ public interface Provider {
     /** Nothing has executed under the key, and nothing will. */
     record Blocked() implements Answer {}
 
-    /** The provider is over its capacity. This request did nothing. */
-    record Throttled() implements Answer {}
+    /**
+     * The provider is over its capacity.
+     *
+     * @param inDoubt whether the request may have executed all the same, as when a proxy answers in the provider's place
+     */
+    record Throttled(boolean inDoubt) implements Answer {}
 
-    /** The provider is down. This request did nothing. */
+    /** The provider is down. The request never left, or the provider itself says that it did nothing. */
     record Refused(String error) implements Answer {}
 
-    /** The provider will never take this request. It did nothing. */
-    record Invalid(String error) implements Answer {}
+    /**
+     * The provider will never take this request.
+     *
+     * @param inDoubt as for {@link Throttled}
+     */
+    record Invalid(String error, boolean inDoubt) implements Answer {}
 
     /** A look-up was turned down, or its answer can't be read. Asking again may never help. */
     record Unusable(String error) implements Answer {}

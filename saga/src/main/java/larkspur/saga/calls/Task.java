@@ -42,7 +42,7 @@ final class Task extends Slot.Pin {
     /** On the store's elapsed time. */
     long failingSince = NOT_FAILING;
 
-    /** When a look-up first got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer. */
+    /** Since when every look-up has got an answer that could not be used, or 0. A slot doesn't log it, so a new leader may wait longer. */
     long unusableSince;
 
     String error = "";
