@@ -25,6 +25,7 @@ final class Call {
     private int idIndex;
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
+    private boolean abandoned;
 
     Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
         this.exchange = exchange;
@@ -50,6 +51,15 @@ final class Call {
         if (!query.text("wait").isEmpty()) {
             metricName = route.waitingName();
         }
+    }
+
+    /** Has {@link #isAbandoned} tell of a hang-up from now on. */
+    void watchCaller() {
+        exchange.onAbandoned(() -> abandoned = true);
+    }
+
+    boolean isAbandoned() {
+        return abandoned;
     }
 
     Headers headers() {

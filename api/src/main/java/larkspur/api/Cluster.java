@@ -3,6 +3,7 @@ package larkspur.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Reply;
@@ -24,7 +25,15 @@ public interface Cluster {
      *
      * @param wait how long a read may wait for a change
      */
-    void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback);
+    default void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback) {
+        ask(shard, request, wait, () -> false, callback);
+    }
+
+    /** Likewise, but once the caller has gone the request is not begun or sent on, and ends undecided. */
+    void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback);
+
+    /** How long a request that is read now may have lain in its socket because this node stood still. Mostly zero. */
+    Duration recentPause();
 
     /** For how long this node has been turning new orders away, or nothing if it has room for one now. */
     Optional<Duration> overloadedFor();

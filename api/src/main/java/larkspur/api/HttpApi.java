@@ -36,6 +36,7 @@ public final class HttpApi implements HttpHandler {
     private final RandomGenerator random;
     private final RequestMetrics metrics;
     private final Router router;
+    private final LateWrites lateWrites;
 
     /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
     public HttpApi(
@@ -48,10 +49,11 @@ public final class HttpApi implements HttpHandler {
         this.guard = new Guard(keys, clock);
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
+        this.lateWrites = new LateWrites(loop, cluster);
         cluster.addToReports(metrics::report);
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(shards, cluster.budget());
+        OrderEndpoints orders = new OrderEndpoints(shards, new FencingTokens(loop, cluster), cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
         NodeEndpoints fleet = new NodeEndpoints(cluster);
@@ -106,7 +108,8 @@ public final class HttpApi implements HttpHandler {
             Route route = call.find(router);
             guard.check(call, route.access());
             call.readQuery(route);
-            work = route.endpoint().prepare(call);
+            Runnable prepared = route.endpoint().prepare(call);
+            work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
         } catch (Problem problem) {
             work = () -> call.fail(problem);
         } catch (RuntimeException bug) {

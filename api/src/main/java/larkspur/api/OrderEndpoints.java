@@ -9,6 +9,7 @@ import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.MemoryBudget;
@@ -21,10 +22,12 @@ final class OrderEndpoints {
     private static final int ACCEPTED = 202;
 
     private final Shards shards;
+    private final FencingTokens tokens;
     private final MemoryBudget budget;
     private final OrderJson json = new OrderJson();
 
-    OrderEndpoints(Shards shards, MemoryBudget budget) {
+    OrderEndpoints(Shards shards, FencingTokens tokens, MemoryBudget budget) {
+        this.tokens = tokens;
         this.budget = budget;
         this.shards = shards;
     }
@@ -45,6 +48,7 @@ final class OrderEndpoints {
                 .setCustomer(customer)
                 .setIdempotencyKey(key)
                 .setTraceparent(Traceparent.read(call.headers()));
+        FencingTokens.read(call.headers()).ifPresent(order::setFencingToken);
         return new Question(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, ACCEPTED);
     }
 
@@ -108,10 +112,12 @@ final class OrderEndpoints {
 
         @Override
         public void run() {
-            if (wait.isZero() ? budget.tryHold(customer, heldBytes) : budget.tryHoldForLong(customer, heldBytes)) {
-                shards.askShardOf(customer, request, wait, this);
-            } else {
+            if (!(wait.isZero() ? budget.tryHold(customer, heldBytes) : budget.tryHoldForLong(customer, heldBytes))) {
                 call.shed(Duration.ZERO);
+            } else if (request.hasPlace() && !request.getPlace().hasFencingToken()) {
+                tokens.placeFor(call, shards.of(customer), request.getPlace().toBuilder(), this);
+            } else {
+                shards.askShardOf(customer, call, request, wait, this);
             }
         }
 
@@ -126,7 +132,10 @@ final class OrderEndpoints {
         }
 
         private void answer(Reply reply) {
-            if (reply.hasRefusal()) {
+            if (reply.getRefusal() == Refusal.STALE_TOKEN) {
+                call.fail(Problem.of(Refusal.STALE_TOKEN)
+                        .with(FencingTokens.HEADER, Long.toString(reply.getFencingToken())));
+            } else if (reply.hasRefusal()) {
                 call.fail(Problem.of(reply.getRefusal()));
             } else if (request.hasList()) {
                 call.respond(status, Json.HEADERS, json.of(reply.getOrders()));

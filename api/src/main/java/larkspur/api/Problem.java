@@ -97,6 +97,8 @@ final class Problem extends RuntimeException {
             case KEY_REUSED -> keyReused("an order");
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
+            case STALE_TOKEN ->
+                new Problem(409, "stale_token", "Send the order again with the Fencing-Token of this answer.");
             case NOT_STUCK -> new Problem(409, "not_stuck", "Only a stuck order can be cancelled.");
             case NOT_RECONCILED ->
                 unavailable(

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Order;
@@ -91,7 +92,12 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
-    public void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback) {
+    public Duration recentPause() {
+        return Duration.ZERO;
+    }
+
+    @Override
+    public void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
         asked.add(new Asked(shard, request, wait));
         if (down.contains(shard)) {
             loop.schedule(TIMEOUT, () -> callback.accept(Undecided.UNAVAILABLE));

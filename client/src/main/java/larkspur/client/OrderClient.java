@@ -30,6 +30,8 @@ public final class OrderClient implements AutoCloseable {
     /** A request leaves at once unless another just has. Then it waits for company, which saves the node packets. */
     private static final Duration WRITE_GAP = Duration.ofMillis(1);
 
+    private static final Set<String> CONTENT_FAULTS = Set.of("invalid_request", "too_large", "key_reused");
+
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
@@ -72,8 +74,9 @@ public final class OrderClient implements AutoCloseable {
         if (problem != null && problem.refused() && !answer.earlierTryInDoubt) {
             return new Placement.Refused(problem.code(), problem.retryAfter());
         }
-        // A refusal says nothing of an earlier try that is still on its way.
-        if (problem != null && (problem.refused() || problem.undecided())) {
+        // An error does not say what became of an earlier try, unless that try's content would have met it too.
+        if (problem != null
+                && (problem.undecided() || (answer.earlierTryInDoubt && !CONTENT_FAULTS.contains(problem.code())))) {
             return new Placement.Undecided(problem);
         }
         HttpResponse accepted = answer.success("Can't place the order");

@@ -45,9 +45,15 @@ public record Problem(int status, String code, String detail, String field, Dura
         return status == 503 && (code.equals("backlog_full") || code.equals("storage_full"));
     }
 
-    /** The request may or may not have taken effect, and can be sent again. A 502 or 504 is a proxy's way to say so. */
+    /**
+     * The request may or may not have taken effect, and can be sent again. An answer that is not the API's own comes from a proxy,
+     * and whatever its status, the proxy may have passed the request on.
+     */
     public boolean undecided() {
-        return status == 0 || (status >= 502 && status <= 504 && !refused());
+        return status == 0
+                || code.equals("http_" + status)
+                || code.equals("stale_token")
+                || (status >= 502 && status <= 504 && !refused());
     }
 
     @Override

@@ -32,6 +32,10 @@ public final class Router implements AutoCloseable {
     /** Enough to reach each node of a shard. */
     private static final int MOST_DETOURS = 2;
 
+    /** A token goes stale again only if another refusal falls between two sends. */
+    private static final int MOST_RENEWALS = 3;
+
+    private final FencingTokens tokens = new FencingTokens();
     private final NettyLoop loop;
     private final Routes routes;
 
@@ -104,6 +108,7 @@ public final class Router implements AutoCloseable {
         private final Consumer<Try> listener;
         private int resends;
         private int detours;
+        private int renewals;
         private long giveUpNanos;
 
         Call(String customer, HttpRequest request, Duration timeout, Consumer<Try> listener) {
@@ -115,7 +120,12 @@ public final class Router implements AutoCloseable {
 
         void send(String node) {
             long sentNanos = loop.nanoTime();
-            routes.server(node).send(request, timeout, result -> {
+            int shard = routes.topology().shardOf(customer);
+            routes.server(node).send(tokens.addTo(request, shard), timeout, result -> {
+                if (tokens.renewFrom(result, shard) && renewals++ < MOST_RENEWALS) {
+                    send(node);
+                    return;
+                }
                 if (result instanceof HttpClient.NotSent
                         && loop.nanoTime() - sentNanos < timeout.toNanos()
                         && detour(node)) {

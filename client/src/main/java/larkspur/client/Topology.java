@@ -63,6 +63,11 @@ public final class Topology {
                 .getValue();
     }
 
+    /** A shard is known by its first bucket, which never changes. */
+    int shardOf(String customer) {
+        return Objects.requireNonNull(byFirstBucket.floorKey(Buckets.of(customer)));
+    }
+
     /** The nodes of each shard that has one of these buckets, in order. The end is not included. */
     public Collection<List<String>> shardsBetween(int firstBucket, int endBucket) {
         return byFirstBucket

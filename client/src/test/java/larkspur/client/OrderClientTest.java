@@ -24,6 +24,8 @@ import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderClientTest {
     private static final NewOrder TEAPOT = new NewOrder(
@@ -79,6 +81,37 @@ class OrderClientTest {
 
         assertThat(place(FIRST)).isEqualTo(new Placement.Refused("backlog_full", Duration.ofSeconds(7)));
         assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+    }
+
+    @Test
+    void everyOrderCarriesTheLatestFencingTokenOfItsShard() {
+        answer(
+                problem(409, "stale_token").with("fencing-token", "7"),
+                order(202, 1, "pending"),
+                order(202, 1, "pending"),
+                order(202, 1, "pending"));
+
+        assertThat(List.of(place(FIRST), place(FIRST), place(SECOND))).hasOnlyElementsOfType(Placement.Accepted.class);
+        assertThat(cluster.seen)
+                .extracting(seen -> seen.request().headers().get("fencing-token"))
+                .containsExactly("0", "7", "7", "0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {400, 408, 429, 500, 503})
+    void aProxysOwnAnswerDecidesNothing(int status) {
+        answer(HttpResponse.of(status, "text/html", "<h1>Sorry</h1>".getBytes(UTF_8)), problem(503, "backlog_full"));
+
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+    }
+
+    @Test
+    void anErrorAfterATryInDoubtDecidesNothingUnlessItIsAboutTheContent() {
+        HttpResponse doubt = problem(503, "unavailable");
+        answer(doubt, problem(401, "unauthorized"), doubt, problem(422, "key_reused"));
+
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+        assertThatThrownBy(() -> place(FIRST)).hasMessageContaining("key_reused");
     }
 
     @Test

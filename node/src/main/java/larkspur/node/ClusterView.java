@@ -3,6 +3,7 @@ package larkspur.node;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
@@ -48,12 +49,13 @@ record ClusterView(
     }
 
     @Override
-    public void ask(int shard, Request request, Duration wait, Consumer<Outcome> callback) {
+    public void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
         long waitUntilNanos = wait.isZero() ? 0 : loop.nanoTime() + wait.toNanos();
         intake.ask(
                 shard,
                 request,
                 wait,
+                abandoned,
                 reply -> {
                     if (reply.hasLookup()) {
                         long untilNanos = wait.isZero() ? loop.nanoTime() : waitUntilNanos;
@@ -68,6 +70,11 @@ record ClusterView(
                             case OVERLOADED -> Undecided.OVERLOADED;
                             case UNAVAILABLE -> Undecided.UNAVAILABLE;
                         }));
+    }
+
+    @Override
+    public Duration recentPause() {
+        return intake.recentPause();
     }
 
     @Override

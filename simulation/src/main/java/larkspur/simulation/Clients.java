@@ -11,10 +11,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import larkspur.client.ApiRequests;
+import larkspur.client.FencingTokens;
 import larkspur.load.Requests;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Read;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Buckets;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
@@ -39,13 +41,16 @@ final class Clients {
     private final Cues cues;
     private final Dice dice;
     private final Fleet fleet;
+    private final int shards;
+    private final FencingTokens tokens = new FencingTokens();
     private final IntFunction<HttpClient> dial;
     private final Map<Integer, HttpClient> connections = new HashMap<>();
     private final List<Exchange> history = new ArrayList<>();
     private final List<Exchange> acceptedReplays = new ArrayList<>();
     private final Map<String, SeenOrder> latest = new LinkedHashMap<>();
 
-    Clients(Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet) {
+    Clients(Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet, int shards) {
+        this.shards = shards;
         this.story = story;
         this.cues = cues;
         this.dice = new Dice(simulation.newRandom());
@@ -117,7 +122,8 @@ final class Clients {
         // Until its answer comes it is on record as unanswered, since it may have had its effect.
         int place = history.size();
         history.add(exchange.build());
-        send(node, request, result -> {
+        int shard = Buckets.shardOf(Buckets.of(asked.getCustomer()), shards);
+        sendFenced(node, shard, request, result -> {
             Requests.addAnswer(result, exchange.setAnsweredMicros(story.micros()));
             for (SeenOrder.Builder order : exchange.getOrdersBuilderList()) {
                 latest.put(
@@ -130,6 +136,17 @@ final class Clients {
             }
             history.set(place, exchange.build());
             then.accept(history.get(place));
+        });
+    }
+
+    /** As the Java client does. */
+    private void sendFenced(int node, int shard, HttpRequest request, Consumer<HttpClient.Result> then) {
+        send(node, tokens.addTo(request, shard), result -> {
+            if (tokens.renewFrom(result, shard)) {
+                sendFenced(node, shard, request, then);
+            } else {
+                then.accept(result);
+            }
         });
     }
 

@@ -33,7 +33,7 @@ final class World {
         fleet = new Fleet(plan, plant, simulation, story, wire, cues, providers, vaults);
         backups = new Backups(simulation, story, fleet);
         caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);
-        clients = new Clients(simulation, story, wire, cues, fleet);
+        clients = new Clients(simulation, story, wire, cues, fleet, plan.shards());
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);
     }
 

@@ -41,7 +41,7 @@ class LargeOrdersTest {
             shop.world.simulation.setTickPeriod(Duration.ofMillis(12));
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'hang'}]");
             for (String customer : shop.world.shoppers.customers()) {
-                shop.world.clients.shop(large(shop.world.shoppers.newOrder(customer)), _ -> {});
+                placeUntilAnswered(shop.world, large(shop.world.shoppers.newOrder(customer)));
                 shop.world.simulation.runFor(Duration.ofNanos(500_000));
             }
             // The calls time out while their leader stands still, so they all end in one tick.
@@ -55,6 +55,15 @@ class LargeOrdersTest {
             assertThat(shop.backlog("settled")).isEqualTo(ORDERS);
         });
         assertThat(largest[0]).isBetween(LINES * 250, 3 << 20);
+    }
+
+    /** Some callers hang up early, and an order that is still waiting for room is then dropped. */
+    private static void placeUntilAnswered(World world, Exchange.Builder order) {
+        world.clients.shop(order, answer -> {
+            if (answer.getHttpStatus() == 0) {
+                placeUntilAnswered(world, order);
+            }
+        });
     }
 
     private static Exchange.Builder large(Exchange.Builder order) {

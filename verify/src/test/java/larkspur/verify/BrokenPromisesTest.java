@@ -164,6 +164,14 @@ class BrokenPromisesTest {
                         P8),
                 breaks("an accepted key is refused", happy().answer(50, 503, "backlog_full"), P9),
                 breaks(
+                        "a try that was given up makes the order after a refusal",
+                        new Story()
+                                .timeout(0)
+                                .answer(20_000, 503, "storage_full")
+                                .served(30_000)
+                                .end(confirmed()),
+                        P9),
+                breaks(
                         "a key that a ledger shows is refused",
                         new Story()
                                 .timeout(0)

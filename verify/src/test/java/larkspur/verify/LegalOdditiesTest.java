@@ -49,10 +49,10 @@ class LegalOdditiesTest {
                                 .served(100)
                                 .end(confirmed())),
                 holds(
-                        "refused while a lost try is on its way",
+                        "refused, and then a try whose answer is lost",
                         new Story()
-                                .timeout(0)
-                                .answer(20, 503, "backlog_full")
+                                .answer(0, 503, "backlog_full")
+                                .timeout(20)
                                 .served(100)
                                 .end(confirmed())),
                 holds(

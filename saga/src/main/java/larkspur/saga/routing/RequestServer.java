@@ -29,6 +29,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
     /** Hears how a request ended, on this node or for another. */
     interface Requester<R> {
+        /** Whether it is known that nobody waits for the reply. */
+        boolean isGone();
+
         void reply(int term, R reply);
 
         void trouble(Trouble trouble);
@@ -108,6 +111,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private final class Visit implements Runnable {
         private final ServiceStore store;
         private final Q request;
+        private final long cameNanos = loop.nanoTime();
         private final long waitUntilNanos;
         private final boolean mayWait;
         private final int term;
@@ -122,7 +126,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             this.request = request;
             this.reader = service.readerOf(request);
             this.mayWait = waitNanos > 0;
-            this.waitUntilNanos = mayWait ? loop.nanoTime() + waitNanos : 0;
+            this.waitUntilNanos = mayWait ? cameNanos + waitNanos : 0;
             this.term = term;
             this.requester = requester;
         }
@@ -138,7 +142,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             if (!store.isCurrent()) {
                 return;
             }
-            if (!reader.isEmpty() && !rate.allows(reader)) {
+            if (requester.isGone() || (!mayWait && loop.nanoTime() - cameNanos >= Requests.PATIENCE.toNanos())) {
+                requester.trouble(Trouble.FAILED);
+            } else if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
             } else if (attempt() != null) {
                 requester.trouble(Trouble.FAILED);

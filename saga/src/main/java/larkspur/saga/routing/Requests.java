@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.Pauses;
 import larkspur.replication.Stores.Leadership;
 import larkspur.rules.Answerer;
 import larkspur.rules.Bytes;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** Longer than a failover. */
-    private static final Duration PATIENCE = Duration.ofSeconds(3);
+    static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final Duration SWEEP_PERIOD = Duration.ofMillis(20);
     private static final Duration SUSPICIOUS_SILENCE = Duration.ofMillis(200);
@@ -59,6 +61,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     private final Answerer<Q, R> service;
     private final RequestServer<Q, R> server;
     private final Admission admission;
+    private final Pauses pauses;
     private final Map<Integer, Route> routes = new HashMap<>();
     /** Tells this life of the node from others. Ids count on from it, so a reply to an earlier life matches nothing. */
     private final long life;
@@ -82,18 +85,30 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         this.service = service;
         this.server = server;
         this.admission = admission;
+        this.pauses = new Pauses(loop);
         this.life = world.random().nextLong();
         this.lastId = life;
     }
 
     /** Calls one of the two callbacks, once. {@code wait} is how long the request may wait for a change. */
     public void ask(int shard, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        ask(shard, request, wait, () -> false, onReply, onFailure);
+    }
+
+    /** Likewise, but a request that has been abandoned is neither sent on nor begun here. */
+    public void ask(
+            int shard,
+            Q request,
+            Duration wait,
+            BooleanSupplier abandoned,
+            Consumer<R> onReply,
+            Consumer<Failure> onFailure) {
         if (wait.isZero() ? hurriedCount >= MOST_HURRIED : waitingCount >= MOST_WAITING) {
             onFailure.accept(Failure.OVERLOADED);
             return;
         }
         Route route = routes.computeIfAbsent(shard, Route::new);
-        route.add(new Pending(route, request, wait, onReply, onFailure));
+        route.add(new Pending(route, request, wait, abandoned, onReply, onFailure));
         if (!sweeping) {
             sweeping = true;
             sweepLater();
@@ -107,6 +122,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
      */
     public Optional<Duration> overloadedFor() {
         return admission.hasRoom() ? Optional.empty() : Optional.of(admission.spell());
+    }
+
+    /** See {@link Pauses#recent}. */
+    public Duration recentPause() {
+        return pauses.recent();
     }
 
     public MemoryBudget budget() {
@@ -125,7 +145,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         RemoteRequester requester = new RemoteRequester(fromNode, store, question.getId(), question.getTerm());
         if (question.hasTerm() && !leads(store, question.getTerm())) {
             requester.trouble(Trouble.NOT_LEADER);
-        } else if (!question.hasTerm() || !server.isRepeat(store, question)) {
+            return;
+        }
+        if (question.hasTerm() && server.isRepeat(store, question)) {
+            return;
+        }
+        if (question.hasTerm() && pauses.recent().compareTo(PATIENCE) >= 0) {
+            // The node that asked has probably given it up.
+            requester.trouble(Trouble.FAILED);
+        } else {
             server.serve(
                     store,
                     Bytes.decode(service.requests(), question.getRequest()),
@@ -177,6 +205,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             this.node = node;
             this.store = store;
             this.response = Response.newBuilder().setId(id).setTerm(term);
+        }
+
+        @Override
+        public boolean isGone() {
+            return false;
         }
 
         @Override
@@ -278,6 +311,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private final Route route;
         private final Q request;
         private final long waitUntilNanos;
+        private final BooleanSupplier abandoned;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
         private final Loop.@Nullable Timer deadline;
@@ -289,8 +323,15 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private boolean wasForwarded;
         private boolean finished;
 
-        Pending(Route route, Q request, Duration wait, Consumer<R> onReply, Consumer<Failure> onFailure) {
+        Pending(
+                Route route,
+                Q request,
+                Duration wait,
+                BooleanSupplier abandoned,
+                Consumer<R> onReply,
+                Consumer<Failure> onFailure) {
             this.route = route;
+            this.abandoned = abandoned;
             this.request = request;
             this.writes = service.isSheddable(request) || !service.isRepeatable(request);
             this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
@@ -315,7 +356,16 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             return loop.nanoTime() - askedNanos >= PATIENCE.toNanos();
         }
 
+        @Override
+        public boolean isGone() {
+            return finished || abandoned.getAsBoolean();
+        }
+
         void send() {
+            if (isGone()) {
+                fail(Failure.UNAVAILABLE);
+                return;
+            }
             int term = route.leader.term();
             if (writes && term < latestTerm) {
                 route.turnedAway.add(this);
@@ -350,7 +400,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         void sendAgain() {
             if (mayHaveBeenServed && !service.isRepeatable(request)) {
                 fail(Failure.UNAVAILABLE);
-            } else if (!finished) {
+            } else {
                 send();
             }
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
@@ -54,11 +55,16 @@ public final class Storefront {
                     .map(order -> repeat(request, order.show()))
                     .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
         }
-        if (shortOfDisk.test(tx.shard())) {
-            return refuse(Refusal.STORAGE_FULL);
+        boolean storageFull = shortOfDisk.test(tx.shard());
+        if (storageFull || backlogs.isFull(tx)) {
+            RefusalFence.raise(tx, key);
+            return refuse(storageFull ? Refusal.STORAGE_FULL : Refusal.BACKLOG_FULL);
         }
-        if (backlogs.isFull(tx)) {
-            return refuse(Refusal.BACKLOG_FULL);
+        OptionalLong newer = request.hasFencingToken()
+                ? RefusalFence.challenge(tx, key, request.getFencingToken())
+                : OptionalLong.empty();
+        if (newer.isPresent()) {
+            return refuse(Refusal.STALE_TOKEN).setFencingToken(newer.getAsLong());
         }
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);

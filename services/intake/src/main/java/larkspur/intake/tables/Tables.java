@@ -7,6 +7,7 @@ import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.FenceBounds;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.KeyRow;
@@ -68,6 +69,13 @@ public final class Tables {
     public static final Cell<Totals> TOTALS = new Cell<>('t', Totals.getDefaultInstance());
 
     public static final Cell<LoanBook> LOAN_BOOK = new Cell<>('w', LoanBook.getDefaultInstance());
+
+    // Refusals.
+
+    /** The fencing token that a key needs, by a few bits of its digest. */
+    public static final Table<UInt64Value> FENCES = new Table<>('h', UInt64Value.getDefaultInstance());
+
+    public static final Cell<FenceBounds> FENCE_BOUNDS = new Cell<>('z', FenceBounds.getDefaultInstance());
 
     // The archive.
 

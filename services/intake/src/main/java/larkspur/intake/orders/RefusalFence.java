@@ -1,0 +1,56 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UInt64Value;
+import java.util.OptionalLong;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.FenceBounds;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/**
+ * Keeps a try that was sent before its key was refused from making an order afterwards, however long it was on its way.
+ *
+ * <p>Each try carries a fencing token. A refusal raises the token that its key needs above all that have been issued. A try with
+ * less is told the token and makes nothing, so only a sender that is still there can come back with it.
+ *
+ * <p>Keys share a fixed number of rows, and a row is raised only if a token was issued since. So a shard that is out of disk
+ * writes each row once at most, however many orders it refuses.
+ */
+final class RefusalFence {
+    /** Enough that a key's row is seldom raised by another key between two tries. */
+    private static final int ROWS = 1024;
+
+    private RefusalFence() {}
+
+    static void raise(Transaction tx, ClientKeys.Key key) {
+        FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
+        long needed = bounds.getIssued() + 1;
+        if (neededBy(tx, key) < needed) {
+            Tables.FENCES.put(tx, rowOf(key), UInt64Value.of(needed));
+            Tables.FENCE_BOUNDS.set(tx, bounds.toBuilder().setNeeded(needed).build());
+        }
+    }
+
+    /** The token to come back with, or nothing if this one will do. One that was never issued is from before a restore. */
+    static OptionalLong challenge(Transaction tx, ClientKeys.Key key, long token) {
+        FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
+        if (token <= bounds.getIssued() && (token == bounds.getNeeded() || token >= neededBy(tx, key))) {
+            return OptionalLong.empty();
+        }
+        if (bounds.getIssued() != bounds.getNeeded()) {
+            Tables.FENCE_BOUNDS.set(
+                    tx, bounds.toBuilder().setIssued(bounds.getNeeded()).build());
+        }
+        return OptionalLong.of(bounds.getNeeded());
+    }
+
+    private static long neededBy(Transaction tx, ClientKeys.Key key) {
+        return Tables.FENCES.getOrEmpty(tx, rowOf(key)).getValue();
+    }
+
+    private static ByteString rowOf(ClientKeys.Key key) {
+        int digest = ClientKeys.digestOf(key.row()).asReadOnlyByteBuffer().getInt();
+        return Bytes.of(Math.floorMod(digest, ROWS));
+    }
+}

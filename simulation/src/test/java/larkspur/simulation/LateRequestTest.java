@@ -1,0 +1,188 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import larkspur.client.ApiRequests;
+import larkspur.client.FencingTokens;
+import larkspur.load.Requests;
+import larkspur.testkit.SimulatedProcess;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Tries that outlive their callers. Node 0 leads the one shard. */
+class LateRequestTest {
+    private static final Duration LONG = Duration.ofMinutes(1);
+
+    private final World world = new World(1, Shop.small(LONG, Duration.ofSeconds(1), 2), Plant.NONE);
+    private final ApiRequests api = new ApiRequests(Fleet.STOREFRONT_KEY);
+    private final HttpRequest order = Requests.toHttp(world.shoppers.newOrder("alice"), api);
+
+    @BeforeEach
+    void start() {
+        awaitNodes();
+    }
+
+    @Test
+    void aTryWithATokenMakesNoOrderAfterItsKeyWasRefusedThoughTheLeaderChanges() {
+        FencingTokens tokens = new FencingTokens();
+        HttpRequest first = tokens.addTo(order, 0);
+        refuse(first);
+        world.fleet.cluster().kill(0);
+        idle(5000);
+
+        HttpResponse late = send(1, first);
+        assertThat(late.text()).contains("stale_token");
+        assertThat(orders()).isZero();
+
+        assertThat(tokens.renewFrom(late, 0)).isTrue();
+        assertThat(send(1, tokens.addTo(order, 0)).status()).isEqualTo(202);
+    }
+
+    @Test
+    void aTokenThatWasGoodGoesStaleAtTheNextRefusal() {
+        FencingTokens tokens = new FencingTokens();
+        refuse(order);
+        assertThat(tokens.renewFrom(send(1, tokens.addTo(order, 0)), 0)).isTrue();
+        refuse(order);
+
+        assertThat(send(1, tokens.addTo(order, 0)).text()).contains("stale_token");
+    }
+
+    @Test
+    void aCallerWithoutATokenIsAcceptedAtOnceWhenThereIsRoomAgain() {
+        refuse(order);
+
+        assertThat(send(1, order).status()).isEqualTo(202);
+    }
+
+    @Test
+    void aTryInAFrozenNodeMakesNoOrderAfterARefusalThoughAProxyHidesTheHangUp() {
+        setFull(true);
+        node(2).pause();
+        new HeldRequest(world, 2, order).arrive();
+        assertThat(send(0, order).text()).contains("storage_full");
+        setFull(false);
+        node(2).resume();
+
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    void aTryThatTheNetworkHeldUpMakesNoOrderAfterARefusal() {
+        refuse(order);
+        new HeldRequest(world, 0, order).arrive().hangUp();
+        idle(1000);
+        // By now the node has the newest token.
+        new HeldRequest(world, 0, order).arrive().hangUp();
+
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    void aNodeThatWakesDropsARequestWhoseCallerHasGone() {
+        node(1).pause();
+        new HeldRequest(world, 1, order).arrive().hangUp();
+        idle(600);
+        node(1).resume();
+
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    void aNodeThatWakesServesACallerWhoStillWaits() {
+        node(1).pause();
+        HeldRequest waiting = new HeldRequest(world, 1, order).arrive();
+        idle(600);
+        node(1).resume();
+
+        assertThat(waiting.awaitResponse(LONG).status()).isEqualTo(202);
+    }
+
+    @Test
+    void aNodeThatWakesDropsARequestThatIsPastItsDeadline() {
+        node(1).pause();
+        HeldRequest old = new HeldRequest(world, 1, order).arrive();
+        idle(6000);
+        node(1).resume();
+
+        assertThat(old.awaitResponse(LONG).text()).contains("unavailable");
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    void aRequestWhoseCallerHasGoneIsNotSentOnToTheNextLeader() {
+        world.fleet.cluster().losePower(0);
+        HeldRequest held = new HeldRequest(world, 1, order).arrive();
+        idle(100);
+        held.hangUp();
+
+        assertThat(orders()).isZero();
+    }
+
+    @Test
+    void aLeaderThatWakesDropsAForwardedRequestThatWasGivenUp() {
+        node(0).pause();
+        node(2).pause();
+        assertThat(send(1, order).text()).contains("unavailable");
+        idle(10_000);
+        node(0).resume();
+        node(2).resume();
+
+        assertThat(orders()).isZero();
+    }
+
+    /** No node can tell this try from the retry that {@link #aCallerWithoutATokenIsAcceptedAtOnceWhenThereIsRoomAgain} sends. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A try without a Fencing-Token that a proxy holds up, and whose hang-up it hides, can follow a refusal",
+            withExceptions = AssertionError.class)
+    void aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal() {
+        HeldRequest inTheProxy = new HeldRequest(world, 1, order);
+        refuse(order);
+        inTheProxy.arrive();
+
+        assertThat(orders()).isZero();
+    }
+
+    private void awaitNodes() {
+        world.simulation.runUntil(() -> world.plan.founders().stream().allMatch(world.fleet::isReady), LONG);
+        idle(5000);
+    }
+
+    private void refuse(HttpRequest request) {
+        setFull(true);
+        assertThat(send(0, request).text()).contains("storage_full");
+        setFull(false);
+    }
+
+    /** Long enough for every node to hear of it. */
+    private void setFull(boolean full) {
+        world.fleet.setShortOfDisk(0, full);
+        idle(full ? 2000 : 4500);
+    }
+
+    private int orders() {
+        idle(10_000);
+        HttpResponse page = send(1, api.list("alice", 10, ""));
+        assertThat(page.status()).isEqualTo(200);
+        return JsonMapper.shared().readTree(page.body()).required("orders").size();
+    }
+
+    private HttpResponse send(int node, HttpRequest request) {
+        return new HeldRequest(world, node, request).arrive().awaitResponse(LONG);
+    }
+
+    private SimulatedProcess node(int node) {
+        return world.fleet.cluster().process(node);
+    }
+
+    private void idle(int millis) {
+        world.simulation.runFor(Duration.ofMillis(millis));
+    }
+}
