@@ -62,7 +62,8 @@ def _may_follow(a: View, b: View, replay_forgotten: bool) -> bool:
     if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
         return False
     if a.status in FINAL:
-        return (b.status, b.reason, b.replays) == (a.status, a.reason, a.replays)
+        capture_replayed = a.status == "confirmed" and a.charge != "charged"
+        return (b.status, b.reason) == (a.status, a.reason) and (b.replays == a.replays or capture_replayed)
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
         return b.status != "pending" and (b.replays > a.replays or replay_forgotten)
     return b.status != "pending" or a.status == "pending"

@@ -49,7 +49,7 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
     return _failed(
         course=[kind for kind in types if kind not in PAUSES] in _courses(final),
-        replays=types.count("order.replayed") == final.replays,
+        replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),
         stuck="order.stuck" in types or all(seen.view.status not in ("stuck", "cancelled") for seen in order.sightings),
         placed=placed.items() <= data.get("order.placed", {}).items(),
         tracking=data.get("order.confirmed", {}).get("tracking_number") == final.tracking_number,

@@ -104,10 +104,7 @@ final class Problem extends RuntimeException {
                 unavailable(
                         "All nodes of its shard have restarted, so the order is being checked with the providers. Ask again later.");
             case NOT_DISMISSIBLE ->
-                new Problem(
-                        409,
-                        "not_dismissible",
-                        "Only a final order's refused capture, void or release can be dismissed.");
+                new Problem(409, "not_dismissible", "Only a final order's refused capture or undo can be dismissed.");
             case ARCHIVE_UNAVAILABLE ->
                 unavailable("The answer needs the archive of older orders, which can't be read now. Ask again later.");
             case BAD_CURSOR -> badCursor();

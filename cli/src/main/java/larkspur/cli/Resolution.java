@@ -40,7 +40,7 @@ abstract sealed class Resolution implements Callable<Integer> {
             super(
                     "dismiss",
                     Job.DISMISSALS,
-                    "only a final order's refused capture, void or release can be dismissed, and only if all of the order's dead letters matched",
+                    "only a final order's refused capture or undo can be dismissed, and only if all of the order's dead letters matched",
                     false);
         }
     }

@@ -68,13 +68,14 @@ final class EventFormat {
                         .setStep(step)
                         .setFailingMillis(failing)
                         .setNextAttemptAt(next);
-            case StepParked(Step step, Reason reason, String error, boolean clean, int nextTry) ->
+            case StepParked(Step step, Reason reason, String error, boolean clean, int nextTry, boolean holdVoided) ->
                 out.getStepParkedBuilder()
                         .setStep(step)
                         .setReason(reason)
                         .setError(error)
                         .setClean(clean)
-                        .setNextTry(nextTry);
+                        .setNextTry(nextTry)
+                        .setHoldVoided(holdVoided);
             case FollowUpParked(Step step, Reason reason, String error) ->
                 out.getFollowUpParkedBuilder().setStep(step).setReason(reason).setError(error);
             case FoundCalledOff(boolean declined) ->
@@ -94,7 +95,8 @@ final class EventFormat {
         };
         replayed.holdExpiresAt().ifPresent(fields::setHoldExpiresAt);
         return fields.setResume(replayed.resumes())
-                .setRenewHold(replayed.scope() == Scope.RENEW_HOLD)
+                .setRenewHold(replayed.renews())
+                .setRetrace(replayed.scope() == Scope.RETRACE_RENEWAL)
                 .setDismiss(replayed.scope() == Scope.DISMISS);
     }
 
@@ -146,7 +148,8 @@ final class EventFormat {
                         parked.getReason(),
                         parked.getError(),
                         parked.getClean(),
-                        parked.getNextTry());
+                        parked.getNextTry(),
+                        parked.getHoldVoided());
             case FOLLOW_UP_PARKED -> new FollowUpParked(parked.getStep(), parked.getReason(), parked.getError());
             case FOUND_CALLED_OFF -> new FoundCalledOff(in.getFoundCalledOff().getDeclined());
             case OUTAGE_TICKED ->
@@ -157,7 +160,8 @@ final class EventFormat {
     }
 
     private static Replayed replayed(Step step, larkspur.events.v1.Replayed in) {
-        Scope resuming = in.getRenewHold() ? Scope.RENEW_HOLD : Scope.RESUME;
+        Scope renewing = in.getRetrace() ? Scope.RETRACE_RENEWAL : Scope.RENEW_HOLD;
+        Scope resuming = in.getRenewHold() ? renewing : Scope.RESUME;
         Scope other = in.getDismiss() ? Scope.DISMISS : Scope.FOLLOW_UPS;
         return new Replayed(
                 step,

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import larkspur.events.Operation.Result;
+import larkspur.rules.CallKey;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
 
@@ -13,7 +14,13 @@ import larkspur.rules.v1.Verdict;
  * <p>A look-up doesn't say which call an undo was of. It need not: an order never has two holds, reservations or bookings at
  * once, so an undo that found something undid the latest one before it.
  */
-public record Ledger(List<Verdict> verdicts) {
+public record Ledger(String order, List<Verdict> verdicts) {
+    /**
+     * Payment also voids to renew a hold and to clear a doubt. So the void of a cancellation counts its tries from here, and a look-up
+     * can tell it by its key.
+     */
+    public static final int TRIES_BEFORE_CANCELLING_VOID = 1_000_000;
+
     /** What a step does to the world, in the providers' words. */
     public enum Effect {
         HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
@@ -39,9 +46,23 @@ public record Ledger(List<Verdict> verdicts) {
         }
     }
 
-    /** Those that pass the test. */
-    public Ledger only(Predicate<Verdict> test) {
-        return new Ledger(verdicts.stream().filter(test).toList());
+    /** Only the authorizations under this key and later ones. */
+    public Ledger authorizationsSince(CallKey key) {
+        return only(verdict -> isOf(verdict, Operation.AUTHORIZE) && !isBefore(verdict, key));
+    }
+
+    public Ledger withoutDeclines() {
+        return only(verdict -> !Result.DECLINED.isIn(verdict));
+    }
+
+    /** Without the authorizations that were declined under keys before this one. */
+    public Ledger withoutDeclinesBefore(CallKey key) {
+        return only(verdict -> !(Result.DECLINED.isIn(verdict) && isBefore(verdict, key)));
+    }
+
+    /** Whether a hold was made under this key or a later one, whatever has become of it. */
+    public boolean hasHoldSince(CallKey key) {
+        return authorizationsSince(key).made(Effect.HOLD).isPresent();
     }
 
     /** The latest call that made this effect, whatever has become of it. */
@@ -65,6 +86,10 @@ public record Ledger(List<Verdict> verdicts) {
         return made(effect).isEmpty() && outcome(effect).isPresent();
     }
 
+    public Optional<Verdict> latestAuthorization() {
+        return latestOf(Operation.AUTHORIZE);
+    }
+
     public Optional<Verdict> capture() {
         return latest(Result.CAPTURED::isIn);
     }
@@ -86,32 +111,53 @@ public record Ledger(List<Verdict> verdicts) {
 
     /** Whether no void has followed the latest hold, which may have expired. */
     public boolean hasUnreversedHold() {
-        return latest(verdict ->
-                        Effect.HOLD.made.isIn(verdict) || verdict.getOperation().equals(Effect.HOLD.undo.word()))
+        return latest(verdict -> Effect.HOLD.made.isIn(verdict) || isOf(verdict, Effect.HOLD.undo))
                 .filter(Effect.HOLD.made::isIn)
                 .isPresent();
     }
 
     /** Whether the order had a hold, and a later authorization was declined. */
     public boolean isRenewalDeclined() {
-        return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestOf(Effect.HOLD.operation));
+        return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestAuthorization());
     }
 
     /**
-     * Only a cancellation unbooks, or releases the goods of an order that the warehouse has not turned down. An order that has been
-     * charged stands whatever was undone before, since an earlier restore may have forgotten its cancellation.
+     * Only a cancellation unbooks, voids under a key that says so, or releases the goods of an order that the warehouse has not turned
+     * down. An order that has been charged stands whatever was undone before, since an earlier restore may have forgotten its
+     * cancellation.
      */
+    public boolean isCancelled() {
+        return capture().isEmpty()
+                && (latestOf(Effect.BOOKING.undo).isPresent()
+                        || latest(this::isCancellingVoid).isPresent()
+                        || (latestOf(Effect.RESERVATION.undo).isPresent() && !isRejected(Effect.BOOKING)));
+    }
+
+    /** Whether it was cancelled, or its renewal declined. A decline doesn't end an order that has been confirmed. */
     public boolean isCalledOff() {
-        if (capture().isPresent()) {
-            return false;
-        }
-        return isRenewalDeclined()
-                || latestOf(Effect.BOOKING.undo).isPresent()
-                || (latestOf(Effect.RESERVATION.undo).isPresent() && !isRejected(Effect.BOOKING));
+        return isCancelled() || (isRenewalDeclined() && !wasConfirmed());
+    }
+
+    private boolean isCancellingVoid(Verdict verdict) {
+        return CallKey.parse(verdict.getKey(), order, Operation.VOID).tries() > TRIES_BEFORE_CANCELLING_VOID;
+    }
+
+    private boolean isBefore(Verdict authorization, CallKey key) {
+        return CallKey.byAge(order, Operation.AUTHORIZE)
+                        .compare(authorization.getKey(), key.text(order, Operation.AUTHORIZE))
+                < 0;
+    }
+
+    private Ledger only(Predicate<Verdict> test) {
+        return new Ledger(order, verdicts.stream().filter(test).toList());
+    }
+
+    private static boolean isOf(Verdict verdict, Operation operation) {
+        return verdict.getOperation().equals(operation.word());
     }
 
     private Optional<Verdict> latestOf(Operation operation) {
-        return latest(verdict -> verdict.getOperation().equals(operation.word()));
+        return latest(verdict -> isOf(verdict, operation));
     }
 
     private Optional<Verdict> latest(Predicate<Verdict> test) {

@@ -30,12 +30,18 @@ public sealed interface OrderEvent extends Message.Payload {
             RESUME,
             /** Resume it with a new hold. */
             RENEW_HOLD,
+            /** The same, but no operator has asked: the providers show that hold already, and a restore has forgotten it. */
+            RETRACE_RENEWAL,
             /** Forget the captures and undos that were refused. */
             DISMISS
         }
 
         public boolean resumes() {
-            return scope == Scope.RESUME || scope == Scope.RENEW_HOLD;
+            return scope == Scope.RESUME || renews();
+        }
+
+        public boolean renews() {
+            return scope == Scope.RENEW_HOLD || scope == Scope.RETRACE_RENEWAL;
         }
 
         @Override
@@ -74,11 +80,14 @@ public sealed interface OrderEvent extends Message.Payload {
     record StepDelayed(Step step, long failingMillis, long nextAttemptAt) implements OrderEvent {}
 
     /**
-     * The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later.
+     * The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later. If its
+     * message is marked to be reconciled, that is so only unless the providers are ahead of the step.
      *
      * @param nextTry the count in the first forward key that can have had no effect, or 0 if that is unknown
+     * @param holdVoided the step can't go on because a look-up has shown the order's hold to be voided
      */
-    record StepParked(Step step, Reason reason, String error, boolean clean, int nextTry) implements OrderEvent {}
+    record StepParked(Step step, Reason reason, String error, boolean clean, int nextTry, boolean holdVoided)
+            implements OrderEvent {}
 
     /** A capture, an undo or the event that asks for one needs an operator. */
     record FollowUpParked(Step step, Reason reason, String error) implements OrderEvent {}

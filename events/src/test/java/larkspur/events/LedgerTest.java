@@ -25,12 +25,14 @@ class LedgerTest {
     }
 
     private static Ledger ledger(String verdicts) {
-        return new Ledger(Stream.of(verdicts.split(" ", -1))
-                .map(verdict -> verdict.split(":", -1))
-                .map(words -> Verdict.newBuilder()
-                        .setOperation(words[0])
-                        .setResult(words[1])
-                        .build())
-                .toList());
+        return new Ledger(
+                "ord_1",
+                Stream.of(verdicts.split(" ", -1))
+                        .map(verdict -> verdict.split(":", -1))
+                        .map(words -> Verdict.newBuilder()
+                                .setOperation(words[0])
+                                .setResult(words[1])
+                                .build())
+                        .toList());
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.intake.v1.Backlog;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ChoreographyTest {
     private static final Set<Status> FINAL = Set.of(Status.CONFIRMED, Status.REJECTED, Status.CANCELLED);
+    private static final Duration BUDGET = Duration.ofMinutes(2);
     private static final Comparator<Order> PROGRESS = Comparator.comparingInt(Order::getReplays)
             .thenComparingInt(Order::getStepValue)
             .thenComparingInt(Order::getAttempt);
@@ -90,6 +92,8 @@ class ChoreographyTest {
                 assertThat(live).isEmpty();
                 assertThat(last.getHold()).isEqualTo(Hold.NONE);
             }
+            bench.elapsedMillis += BUDGET.toMillis();
+            watchVoids(false);
             for (Place step : List.of(bench.payment, bench.stock, bench.shipping)) {
                 assertThat(step.rows).as("rows left in " + step.service.name()).isEmpty();
             }
@@ -116,6 +120,10 @@ class ChoreographyTest {
             moves.add(() -> bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(last))));
             if (troubled && chance(0.3)) {
                 moves.add(() -> bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(last))));
+                moves.add(() -> {
+                    bench.elapsedMillis += bench.random.nextLong(2 * BUDGET.toMillis());
+                    watchVoids(chance(0.7));
+                });
                 moves.add(() -> tick(bench.places.get(1 + bench.random.nextInt(3))));
             }
             if (holdsExpire && troubled && chance(0.15)) {
@@ -141,6 +149,10 @@ class ChoreographyTest {
             } else {
                 place.hear(event);
             }
+        }
+
+        private void watchVoids(boolean down) {
+            bench.payment.caller().watchFollowUps(piece -> Optional.of(piece.test(bench.payment)), _ -> down, BUDGET);
         }
 
         private void tick(Place step) {
@@ -169,6 +181,9 @@ class ChoreographyTest {
                                 call,
                                 Duration.ofMillis(bench.random.nextInt(9000)),
                                 Duration.ofSeconds(1));
+                step.calls.add(sent);
+            } else if (troubled && !forward && chance(0.3)) {
+                step.caller().onFollowUpFailed(step, order, call, "down", BUDGET);
                 step.calls.add(sent);
             } else if (troubled && forward && chance(0.35)) {
                 boolean inDoubt = call.inDoubt() || chance(0.6);
@@ -201,6 +216,9 @@ class ChoreographyTest {
                     case "book" -> forward(call, "booked", "undeliverable");
                     case "capture" -> {
                         assertThat(live).containsEntry(of, "authorize");
+                        if (holdsExpire && expiries.getOrDefault(of, 0L) <= bench.wallMillis) {
+                            yield "no_hold";
+                        }
                         assertThat(++captures).isOne();
                         yield "captured";
                     }

@@ -64,6 +64,44 @@ class IntakeTest {
     }
 
     @Test
+    void aDismissedUnbookingLetsTheGoodsAndTheHoldGo() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.abandon(true);
+        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.deliverAll();
+        bench.shipping.refuse("already shipped");
+        bench.deliverAll();
+
+        assertThat(bench.ask(Request.newBuilder().setDismiss(RulesBench.nameOf(order)))
+                        .hasOrder())
+                .isTrue();
+        bench.stock.answer("released");
+        bench.payment.answer("voided");
+        assertThat(bench.read(order).getHold()).isEqualTo(Hold.NONE);
+        assertThat(bench.shipping.rows).isEmpty();
+    }
+
+    @Test
+    void aNextAttemptThatHasPassedIsNotShown() {
+        Order order = bench.place("key");
+        bench.deliverAll();
+        Sent call = bench.payment.calls.getFirst();
+        bench.payment
+                .caller()
+                .onDelayed(bench.payment, call.subject(), call.call(), Duration.ofSeconds(1), Duration.ofSeconds(2));
+        bench.deliverAll();
+        Order backingOff = bench.read(order);
+        bench.wallMillis += 3000;
+        Order waitingItsTurn = bench.read(order);
+
+        assertThat(backingOff.getNextAttemptAt()).isEqualTo(bench.wallMillis - 1000);
+        assertThat(waitingItsTurn.getNextAttemptAt()).isZero();
+        assertThat(waitingItsTurn.getVersion()).isGreaterThan(backingOff.getVersion());
+    }
+
+    @Test
     void aParkedReplayThatResumesNothingLeavesItsOrderMoving() {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");

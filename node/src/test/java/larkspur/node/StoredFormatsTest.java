@@ -72,18 +72,18 @@ class StoredFormatsTest {
 
     /** Each order's key, how it ends, its replays and length of history, and the calls that the new release makes for it. */
     private static final String SETTLED = """
-            never-sent confirmed no_reason held charged 17/16 [lookup, lookup, lookup, authorize, reserve, book, capture]
+            never-sent confirmed no_reason held charged 17/16 [lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, capture]
             charged confirmed no_reason held charged 0/4 []
             declined rejected payment_declined none uncharged 0/1 []
-            capture-refused confirmed no_reason held charged 0/6 [lookup, lookup, lookup, capture]
+            capture-refused confirmed no_reason held charged 1/6 [lookup, lookup, lookup, capture]
             reversing confirmed no_reason held charged 1/7 [lookup, lookup, lookup, lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, lookup, capture]
             stuck-at-stock confirmed no_reason held charged 1/6 [lookup, lookup, lookup, lookup, reserve, book, lookup, capture]
-            poisoned-parked confirmed no_reason held charged 1/6 [lookup, lookup, lookup, authorize, reserve, book, capture]
+            poisoned-parked confirmed no_reason held charged 1/6 [lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, capture]
             releasing rejected undeliverable none uncharged 0/4 [lookup, lookup]
             authorizing confirmed no_reason held charged 0/4 [lookup, lookup, lookup, reserve, book, lookup, capture]
             backing-off confirmed no_reason held charged 0/4 [lookup, lookup, reserve, book, lookup, capture]
             booking confirmed no_reason held charged 0/4 [lookup, lookup, lookup, capture]
-            poisoned-failing confirmed no_reason held charged 0/4 [lookup, authorize, reserve, book, capture]
+            poisoned-failing confirmed no_reason held charged 0/4 [lookup, authorize, lookup, lookup, reserve, book, capture]
             just-accepted confirmed no_reason held charged 0/4 [lookup, lookup, lookup, reserve, book, lookup, capture]
             """;
 

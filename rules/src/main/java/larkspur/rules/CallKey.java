@@ -1,5 +1,7 @@
 package larkspur.rules;
 
+import java.util.Comparator;
+
 /**
  * An idempotency key, named after its subject, its operation and a count of tries. A store that has gone back to an old copy then
  * makes the same keys again, so a provider recognizes a call from before the restore even if that is still on its way.
@@ -20,6 +22,21 @@ public record CallKey(int tries, String given) {
         String prefix = reference + '-' + operation.word() + TRY;
         String count = text.startsWith(prefix) ? text.substring(prefix.length()) : "";
         return new CallKey(count.matches("[0-9]{1,9}") ? Integer.parseInt(count) : 0, text);
+    }
+
+    /**
+     * Orders the keys of one subject and operation by when they were made. Release 0.1.0 ended a key with a number that rose in its
+     * store, and all such keys are older than those that count tries.
+     */
+    public static Comparator<String> byAge(String reference, Call.Operation operation) {
+        return Comparator.<String>comparingInt(
+                        text -> parse(text, reference, operation).tries())
+                .thenComparingLong(CallKey::lastNumber);
+    }
+
+    private static long lastNumber(String text) {
+        String number = text.substring(text.lastIndexOf('-') + 1);
+        return number.matches("[0-9]{1,18}") ? Long.parseLong(number) : 0;
     }
 
     public static CallKey read(RecordReader record) {

@@ -3,6 +3,7 @@ package larkspur.rules;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
 
@@ -49,6 +50,18 @@ public interface Caller extends Service {
 
     /** A forward call has failed and will be tried again. Calls that only wait for a provider that is down are not reported. */
     void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn);
+
+    /** A follow-up has failed and will be tried again. A forward call that waits for it spends this retry budget meanwhile. */
+    default void onFollowUpFailed(Transaction tx, Subject subject, Call call, String error, Duration budget) {}
+
+    /**
+     * Called several times a second, since a follow-up that waits for a provider that is down is not tried, and so doesn't fail.
+     *
+     * @return true to be called again sooner
+     */
+    default boolean watchFollowUps(Transactions store, Predicate<Call.Operation> isDown, Duration budget) {
+        return false;
+    }
 
     /** The forward operation went down, is still down, or came back. */
     void onOutage(Transaction tx, OutageClock clock);

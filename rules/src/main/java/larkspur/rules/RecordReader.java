@@ -6,10 +6,24 @@ import java.io.IOException;
 
 /** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
+    /** The format in which this version writes records. Format 1 was release 0.2.0's. */
+    public static final int FORMAT = 2;
+
     private final CodedInputStream in;
+    private final int format;
 
     public RecordReader(ByteString record) {
+        this(record, FORMAT);
+    }
+
+    public RecordReader(ByteString record, int format) {
         this.in = record.newCodedInput();
+        this.format = format;
+    }
+
+    /** Fields have no names, so their reader must know which ones an earlier format lacks. */
+    public int format() {
+        return format;
     }
 
     public long number() {

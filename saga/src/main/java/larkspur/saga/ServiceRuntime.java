@@ -2,13 +2,10 @@ package larkspur.saga;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
 import larkspur.platform.Loop;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
 import larkspur.rules.Service;
-import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.calls.Dispatcher;
 import larkspur.saga.calls.InheritedVerdicts;
@@ -131,7 +128,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         outbox.upkeep();
         boolean busy = false;
         if (store.backpressure().hasRoom()) {
-            busy = store.service().upkeep(this::attemptPiece);
+            busy = store.service().upkeep(store::attemptPiece);
             busy |= inbox.retryFailed();
             lookUps.startWaiting();
             busy |= dispatcher != null && dispatcher.upkeep();
@@ -141,10 +138,5 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores() : UPKEEP_PERIOD.toNanos();
         long wait = busy ? period : period - Math.floorMod(loop.nanoTime(), period);
         loop.schedule(Duration.ofNanos(wait), this::upkeep);
-    }
-
-    private Optional<Boolean> attemptPiece(Predicate<Transaction> piece) {
-        boolean[] result = {false};
-        return store.attempt(tx -> result[0] = piece.test(tx)) == null ? Optional.of(result[0]) : Optional.empty();
     }
 }

@@ -50,12 +50,14 @@ final class Closing {
         JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
         letters.forEach(letter -> Operators.requireExplained(letter, world.backups));
         if (!letters.isEmpty()) {
+            if (world.restartsAtRest) {
+                restartAtRest();
+            }
             world.story.tell("everything that is parked is replayed");
             world.story.count("runs that ended with a replay", 1);
             replaysOfEverything.add(world.story.micros());
             runJob("/v1/replays");
             comeToRest();
-            dismissExpiredCaptures();
             unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
         }
         failures.addAll(unfinished);
@@ -64,16 +66,28 @@ final class Closing {
         }
     }
 
-    /** No replay can capture a hold that has expired. The judge decides whether the cluster is to blame for it. */
-    private void dismissExpiredCaptures() {
-        JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
-        if (!letters.isEmpty()
-                && letters.valueStream()
-                        .allMatch(letter -> letter.get("error").asString().endsWith("no_hold"))) {
-            world.story.count("runs that ended with a dismissal", 1);
-            runJob("/v1/dismissals");
-            comeToRest();
+    /** A restart gives nobody leave to move a stuck order, whatever it is stuck in. */
+    private void restartAtRest() {
+        world.story.tell("all nodes restart, with nothing under way");
+        world.story.count("restarts with orders stuck", 1);
+        List<String> before = parkedOrders();
+        world.fleet.restartAll();
+        world.simulation.runUntil(() -> world.fleet.inService().stream().allMatch(world.fleet::isReady), SETTLING_TIME);
+        world.simulation.runFor(AFTERMATH);
+        comeToRest();
+        List<String> after = parkedOrders();
+        if (!after.equals(before)) {
+            failures.add("A restart changed the dead letters from " + before + " to " + after);
         }
+    }
+
+    private List<String> parkedOrders() {
+        return operate("GET", Operators.DEAD_LETTERS, "")
+                .get("dead_letters")
+                .valueStream()
+                .map(letter -> letter.get("order").asString() + " "
+                        + letter.get("reason").asString())
+                .toList();
     }
 
     /** A job leaves no trace between its steps, so only its own word tells that it is over. */

@@ -3,7 +3,6 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.List;
 import larkspur.load.v1.Exchange;
-import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Step;
@@ -15,9 +14,6 @@ record Excuses(Plan plan, Backups backups, List<Exchange> replays) {
 
     boolean covers(OrderEvidence order, String finding) {
         List<Effect> holds = order.effects(Step.PAYMENT);
-        if (finding.endsWith("but has 0 live authorizations")) {
-            return !holds.isEmpty() && captureCameLate(order);
-        }
         if (finding.contains(": book under key") && finding.endsWith("executed without a live authorization")) {
             return bookingCameLate(order);
         }
@@ -45,22 +41,9 @@ record Excuses(Plan plan, Backups backups, List<Exchange> replays) {
                                 && replay.getSentMicros() < hold.fromMicros());
     }
 
-    /** The order was booked before its last hold's end, and no capture got through until then. */
-    private static boolean captureCameLate(OrderEvidence order) {
-        Effect hold = order.effects(Step.PAYMENT).getLast();
-        return hasRefusedCapture(order)
-                && hold.undo() == null
-                && order.executed("book").stream().anyMatch(book -> book.getExecutedMicros() < hold.untilMicros());
-    }
-
     /** A slow booking executed after the hold's end, and the order was not confirmed on that hold. */
     private static boolean bookingCameLate(OrderEvidence order) {
         long bookedMicros = order.executed("book").getFirst().getExecutedMicros();
-        return order.effects(Step.PAYMENT).stream().anyMatch(hold -> hold.made().getExpiresMicros() < bookedMicros)
-                && (!hasRefusedCapture(order) || captureCameLate(order));
-    }
-
-    private static boolean hasRefusedCapture(OrderEvidence order) {
-        return order.calls("capture").stream().map(Call::getResult).anyMatch("no_hold"::equals);
+        return order.effects(Step.PAYMENT).stream().anyMatch(hold -> hold.made().getExpiresMicros() < bookedMicros);
     }
 }

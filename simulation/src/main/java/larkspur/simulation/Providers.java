@@ -123,9 +123,9 @@ final class Providers {
         }
     }
 
-    /** From now on every card is declined, whatever its token. The proxy changes the token, and the ledger is read without that. */
-    void declineEveryCard() {
-        decliningEveryCard = true;
+    /** Meanwhile every card is declined, whatever its token. The proxy changes the token, and the ledger is read without that. */
+    void declineEveryCard(boolean declining) {
+        decliningEveryCard = declining;
     }
 
     /** How many the nodes have sent. */

@@ -9,18 +9,20 @@ import java.util.SplittableRandom;
 import larkspur.simulators.Provider;
 
 /**
- * What some seeds get besides their plan's faults: holds that last seconds, and a restore of all nodes. The draws have a stream
- * of their own, so that they leave the other seeds' runs alone.
+ * What some seeds get besides their plan's faults: holds that last seconds, a replay while payment is down, and a restore or a
+ * restart of all nodes. The draws have a stream of their own, so that they leave the other seeds' runs alone.
  */
 final class Twists {
     /** A copy has the disks of the nodes that were members then, and the caretaker's wishes are not in it. */
     private static final Set<Fault> CHANGING_MEMBERS = Set.of(Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE);
 
+    private final long seed;
     private final World world;
     private final Dice dice;
     private final List<Backups.Copy> copies = new ArrayList<>();
 
     private Twists(long seed, World world) {
+        this.seed = seed;
         this.world = world;
         this.dice = new Dice(new SplittableRandom(Long.reverse(seed) + 1));
     }
@@ -43,6 +45,12 @@ final class Twists {
             world.simulation.loop().schedule(dice.upTo(world.plan.storm()), () -> copies.add(world.backups.take()));
         }
         Run.weather(world);
+        // Another stream again, so that a seed has the twists that it had before these were added.
+        Dice later = new Dice(new SplittableRandom(Long.reverse(seed) + 2));
+        world.restartsAtRest = later.chance(0.5);
+        if (shortHolds && later.chance(0.6)) {
+            interruptRenewals(later, Collections.disjoint(faults, CHANGING_MEMBERS) && copies.isEmpty());
+        }
         for (Backups.Copy copy : copies) {
             for (int restores = dice.oneOf(1, 1, 2); restores > 0; restores--) {
                 restore(copy);
@@ -51,6 +59,33 @@ final class Twists {
         if (shortHolds) {
             setHoldLifetime(0);
         }
+    }
+
+    /** Replays all that is parked while payment fails at some stage of a renewal, and perhaps takes the copy there. */
+    private void interruptRenewals(Dice later, boolean mayCopy) {
+        world.story.count("replays while payment was down", 1);
+        world.simulation.runFor(later.millis(1000, 20_000));
+        String fault = later.oneOf("refuse", "lose_reply");
+        String operation = later.oneOf("void", "authorize", "capture");
+        world.providers.put(
+                Provider.PAYMENT,
+                "faults",
+                "[{'fault':'%s','operation':'%s'},{'fault':'refuse','operation':'%s'}]"
+                        .formatted(fault, operation, later.oneOf("lookup", operation)));
+        replayEverything();
+        world.simulation.runFor(later.millis(100, 15_000));
+        if (mayCopy && later.chance(0.6)) {
+            copies.add(world.backups.take());
+        }
+        world.providers.put(Provider.PAYMENT, "faults", "[]");
+        if (later.chance(0.5)) {
+            replayEverything();
+        }
+    }
+
+    private void replayEverything() {
+        world.story.tell("an operator replays everything");
+        world.clients.operate("POST", "/v1/replays", "{}", _ -> {});
     }
 
     /** Half of the time the cluster has to reconcile its orders in another storm. */

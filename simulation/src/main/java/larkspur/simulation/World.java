@@ -22,6 +22,9 @@ final class World {
     final Clients clients;
     final Shoppers shoppers;
 
+    /** Whether all nodes restart once more before the closing replay. */
+    boolean restartsAtRest;
+
     World(long seed, Plan plan, Plant plant) {
         this.plan = plan;
         simulation = new Simulation(seed);

@@ -85,7 +85,7 @@ class HoldExpiryTest {
             List<Exchange> orders = outwait(shop, fault, 13);
             assertParked(shop, orders);
 
-            shop.world.providers.declineEveryCard();
+            shop.world.providers.declineEveryCard(true);
             replay(shop, orders);
             assertThat(shop.read(orders))
                     .extracting(SeenOrder::getStatus, SeenOrder::getReason, SeenOrder::getHold, SeenOrder::getCharge)

@@ -1,5 +1,6 @@
 package larkspur.simulation;
 
+import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -232,7 +233,7 @@ class RestoreTest {
         });
     }
 
-    /** The providers show only a hold and its void, which is also what payment's own reversal leaves. */
+    /** Besides the cancellation's marks, the providers show only a hold and its void, as after payment's own reversal. */
     @ParameterizedTest
     @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "STUCK_AT_PAYMENT.*")
     void replayingAnOutageDoesNotReviveAnOrderThatWasCancelledSinceTheCopy(State state) {
@@ -247,14 +248,52 @@ class RestoreTest {
             shop.idle(PARKING_SECONDS);
 
             assertThat(shop.executed()).doesNotContain("book", "capture");
-            assertThat(shop.get(Operators.DEAD_LETTERS).findValuesAsString("error"))
-                    .singleElement()
-                    .asString()
-                    .contains("perhaps by a cancellation");
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
         });
     }
 
-    private static void run(Layout layout, Consumer<Shop> script) {
+    /** The usual cancellation: the provider at which the order is stuck is still down, and there is nothing to undo. */
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = "(STUCK|WAITING)_AT_(PAYMENT|STOCK)")
+    void oneProviderIsEnoughToRememberACancellation(State state) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, state, Ending.CANCELLED);
+            Backups.Copy copy = shop.world.backups.take();
+            awaitStuck(shop, order);
+            shop.world.providers.put(state.is("PAYMENT") ? PAYMENT : WAREHOUSE, "faults", "[{'fault':'refuse'}]");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(2);
+            assertThat(shop.read(order).getHold())
+                    .as("it doesn't wait for the other")
+                    .isEqualTo("none");
+            restore(shop, copy);
+            shop.idle(PARKING_SECONDS);
+            shop.post("/v1/replays", "{}");
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.executed()).doesNotContain("reserve", "book", "capture");
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WAITING_AT_PAYMENT", "STUCK_AT_STOCK", "CAPTURING"})
+    void aVersionIsNeverUsedAgainThoughTheSameCopyIsRestoredTwice(State state) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, state, Ending.CAPTURED);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.CAPTURED);
+            for (int restores = 0; restores < 2; restores++) {
+                long latest = shop.read(order).getVersion();
+                restore(shop, copy, "refuse lookup");
+                assertThat(shop.read(order).getVersion()).isGreaterThan(latest);
+                goOn(shop, order);
+                shop.idle(90);
+            }
+        });
+    }
+
+    static void run(Layout layout, Consumer<Shop> script) {
         List<Integer> all = List.of(0, 1, 2);
         Plan plan = Shop.small(RETRY_BUDGET, Duration.ofSeconds(1), 2)
                 .with(
@@ -350,7 +389,7 @@ class RestoreTest {
         shop.idle(PARKING_SECONDS);
     }
 
-    private static void awaitStuck(Shop shop, SeenOrder order) {
+    static void awaitStuck(Shop shop, SeenOrder order) {
         shop.await(
                 "/v1/customers/" + order.getCustomer() + "/orders/" + order.getId(),
                 shown -> shown.get("status").asString().equals("stuck"));
@@ -360,7 +399,7 @@ class RestoreTest {
      * Restores the copy, with only these faults left and the goods back in stock, so that a call which is repeated succeeds.
      * Returns what the providers had done by then.
      */
-    private static List<String> restore(Shop shop, Backups.Copy copy, String... faults) {
+    static List<String> restore(Shop shop, Backups.Copy copy, String... faults) {
         List<String> before = new ArrayList<>();
         shop.world.backups.restore(copy, () -> {
             shop.fail(faults);
@@ -413,20 +452,17 @@ class RestoreTest {
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
                     .containsExactly("rejected", "none", "uncharged");
-        } else if (before.contains("release") || before.contains("unbook")) {
-            assertThat(since).as("what was done for a cancelled order").doesNotContainAnyElementsOf(FORWARD);
+        } else if (ending.is("CANCELLED")) {
+            // Payment asks only its own provider. If that has not heard of the cancellation, it makes a hold, and voids
+            // it.
+            boolean unheard = ending == Ending.CANCELLED_BUT_NOT_VOIDED && !state.is("STUCK");
+            assertThat(since)
+                    .as("what was done for a cancelled order")
+                    .doesNotContainAnyElementsOf(FORWARD.subList(unheard ? 1 : 0, FORWARD.size()));
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
                     .containsExactly("cancelled", "none", "uncharged");
-        } else if (ending.is("CANCELLED") && before.contains("void")) {
-            assertThat(since).as("what was done on a voided hold").doesNotContainAnyElementsOf(FORWARD);
-            assertThat(seen)
-                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
-                    .containsExactly("stuck", "uncharged");
-            assertThat(seen.getHold()).isNotEqualTo("held");
-            assertThat(seen.getReason())
-                    .isEqualTo(state == State.STUCK_AT_PAYMENT_IN_DOUBT ? order.getReason() : "processing_error");
-        } else if (state.is("STUCK") && (ending == Ending.NOTHING || ending.is("CANCELLED"))) {
+        } else if (state.is("STUCK") && ending == Ending.NOTHING) {
             assertThat(since).as("what was done for a stuck order").doesNotContainAnyElementsOf(FORWARD);
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getCharge)

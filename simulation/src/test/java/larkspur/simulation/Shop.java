@@ -30,7 +30,7 @@ final class Shop {
     /** The first customer is the poisoned one. */
     private int lastCustomer;
 
-    private Shop(World world) {
+    Shop(World world) {
         this.world = world;
         this.customers = world.shoppers.customers();
     }

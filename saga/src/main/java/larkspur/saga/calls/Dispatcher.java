@@ -124,7 +124,11 @@ public final class Dispatcher {
             outage.ping();
         }
         pollWhileWaiting();
-        boolean more = giveUpWaiting(forward.retries());
+        boolean more = caller.watchFollowUps(
+                store::attemptPiece,
+                operation -> outlet.gate().circuit(operation.word()).isDown(),
+                outlet.retryBudget());
+        more |= giveUpWaiting(forward.retries());
         return giveUpWaiting(forward.first()) || more;
     }
 
@@ -203,6 +207,7 @@ public final class Dispatcher {
                     tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
             retryIn(task, nextIn);
         } else {
+            store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, error, outlet.retryBudget()));
             retryIn(task, wait);
         }
     }

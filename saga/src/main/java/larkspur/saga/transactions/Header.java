@@ -21,10 +21,10 @@ import larkspur.saga.v1.StoreHeader;
 public final class Header {
     private static final Table<StoreHeader> HEADER = new Table<>('H', StoreHeader.getDefaultInstance());
 
-    /** A store of format 3 is one of this format whose slots have all been spilled. */
+    /** A store of format 3 has no slots, and one of format 4 has slots and rows with fewer fields. */
     private static final int OLDEST_FORMAT = 3;
 
-    private static final int FORMAT = 4;
+    private static final int FORMAT = 5;
 
     private final Loop loop;
     private final Rows rows;

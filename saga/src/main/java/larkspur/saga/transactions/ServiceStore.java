@@ -1,11 +1,14 @@
 package larkspur.saga.transactions;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
 import larkspur.rules.Rows;
 import larkspur.rules.Service;
+import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.flow.Backpressure;
 import larkspur.saga.flow.Share;
@@ -86,6 +89,12 @@ public final class ServiceStore {
                 transaction.drop();
             }
         });
+    }
+
+    /** See {@link larkspur.rules.Transactions#attempt}. */
+    public Optional<Boolean> attemptPiece(Predicate<Transaction> piece) {
+        boolean[] result = {false};
+        return attempt(tx -> result[0] = piece.test(tx)) == null ? Optional.of(result[0]) : Optional.empty();
     }
 
     /** Writes the cells and the header into the entry that holds the rest of their transactions. */

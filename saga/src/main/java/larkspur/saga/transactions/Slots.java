@@ -33,8 +33,6 @@ public final class Slots {
 
     public static final byte BODIES = (byte) 251;
 
-    private static final int FORMAT = 1;
-
     /** A spill may write the body in a row of intake's, one of payment's and a task. */
     private static final int MOST_COPIES = 3;
 
@@ -198,7 +196,7 @@ public final class Slots {
     private ByteString bodyOf(Slot slot) {
         slot.loggedBytes = slot.constantBytes();
         return record.clear()
-                .number(FORMAT)
+                .number(RecordReader.FORMAT)
                 .bytes(slot.key())
                 .bytes(slot.body())
                 .text(slot.traceparent())
@@ -224,9 +222,11 @@ public final class Slots {
     public void recover(IntFunction<BiFunction<Slot, RecordReader, Slot.Pin>> pinReaders) {
         store.scan(Bytes.ofByte(RECORDS), Bytes.ofByte(BODIES), (key, row) -> {
             int number = key.asReadOnlyByteBuffer().slice().getInt(1);
-            Slot slot = readBody(Objects.requireNonNull(
+            RecordReader body = new RecordReader(Objects.requireNonNull(
                     store.get(Bytes.ofByte(BODIES).concat(key.substring(1))), "a slot has no body"));
-            RecordReader in = new RecordReader(row);
+            int format = body.count();
+            Slot slot = readBody(body, format);
+            RecordReader in = new RecordReader(row, format);
             slot.held = in.count();
             slot.loaded = in.count();
             for (int service = in.count() - 1; service >= 0; service = in.count() - 1) {
@@ -247,15 +247,15 @@ public final class Slots {
         });
     }
 
-    private static Slot readBody(ByteString row) {
-        RecordReader in = new RecordReader(row);
-        int format = in.count();
-        if (format != FORMAT) {
-            throw new IllegalStateException("a slot has format " + format + ", and this version reads only " + FORMAT);
+    private static Slot readBody(RecordReader in, int format) {
+        if (format > RecordReader.FORMAT) {
+            throw new IllegalStateException(
+                    "a slot has format " + format + ", and this version reads only up to " + RecordReader.FORMAT);
         }
         Slot slot = new Slot(in.bytes());
         slot.learn(in.bytes(), in.text());
-        slot.loggedBytes = slot.constantBytes();
+        // The body names the record's format, so an older one is written again together with the next record.
+        slot.loggedBytes = format == RecordReader.FORMAT ? slot.constantBytes() : -1;
         return slot;
     }
 

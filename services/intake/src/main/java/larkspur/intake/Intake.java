@@ -10,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.events.Ledger;
+import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
@@ -135,7 +136,9 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {
-        StoredOrder.find(tx, subject).ifPresent(order -> Reconciler.lookedUp(order, token, new Ledger(verdicts)));
+        StoredOrder.find(tx, subject)
+                .ifPresent(order ->
+                        Reconciler.lookedUp(order, token, new Ledger(new OrderRef(subject.key()).id(), verdicts)));
     }
 
     @Override

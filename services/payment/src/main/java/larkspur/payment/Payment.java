@@ -38,13 +38,10 @@ public final class Payment implements StepRules {
         events.startOn(
                 OrderPlaced.class,
                 placed -> CallRequest.toPay(placed.total(), placed.currency(), placed.paymentToken()));
-        events.on(
-                OrderConfirmed.class,
-                (step, confirmed) -> step.complete(
-                        Operation.CAPTURE, CallRequest.toPay(confirmed.total(), confirmed.currency(), "")));
+        events.on(OrderConfirmed.class, (step, confirmed) -> step.capture(confirmed.total(), confirmed.currency()));
         events.on(OutOfStock.class, (step, _) -> step.undo());
         events.on(Undeliverable.class, (step, _) -> step.undo());
-        events.on(ShipmentCancelled.class, (step, _) -> step.undo());
+        events.on(ShipmentCancelled.class, (step, _) -> step.cancel());
     }
 
     @Override
@@ -58,7 +55,8 @@ public final class Payment implements StepRules {
             case DECLINED -> new Rejected(new PaymentDeclined());
             case CAPTURED -> new Succeeded(new PaymentCaptured());
             case VOIDED, NOTHING -> new Undone();
-            case NO_HOLD, ALREADY_CAPTURED -> new Refused();
+            case NO_HOLD -> new Lapsed();
+            case ALREADY_CAPTURED -> new Refused();
             default -> throw StepRules.foreign(result);
         };
     }

@@ -36,7 +36,7 @@ public final class Shipping implements StepRules {
     public void subscribe(Subscriptions events) {
         events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
-        events.on(OrderCancelled.class, (step, _) -> step.undo());
+        events.on(OrderCancelled.class, (step, _) -> step.cancel());
     }
 
     @Override
@@ -60,5 +60,11 @@ public final class Shipping implements StepRules {
     @Override
     public Optional<OrderEvent> undone() {
         return Optional.of(new ShipmentCancelled());
+    }
+
+    /** The release of the goods and of the hold waits for this. */
+    @Override
+    public Optional<OrderEvent> dismissed() {
+        return undone();
     }
 }

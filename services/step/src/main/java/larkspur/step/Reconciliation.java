@@ -28,14 +28,15 @@ final class Reconciliation {
     record Overtaken() implements Finding {}
 
     private final Effect effect;
-    private final String orderId;
     private final Ledger ledger;
     private final long now;
     private final int incarnation;
+    private final boolean confirmed;
 
-    Reconciliation(Effect effect, String orderId, Ledger ledger, Transaction tx) {
+    /** @param confirmed whether the step has heard that the order stands */
+    Reconciliation(Effect effect, Ledger ledger, Transaction tx, boolean confirmed) {
         this.effect = effect;
-        this.orderId = orderId;
+        this.confirmed = confirmed;
         this.ledger = ledger;
         this.now = tx.wallMillis();
         this.incarnation = tx.incarnation();
@@ -48,22 +49,23 @@ final class Reconciliation {
             return effect == Effect.HOLD ? authorization(call, request) : warehouseCall(request);
         }
         // The effect may have been made again under another key.
-        String aim = Objects.requireNonNull(request.of()).text(orderId, effect.operation);
+        CallKey aim = Objects.requireNonNull(request.of());
         CallRequest latest = ledger.made(effect)
                 .map(Verdict::getKey)
-                .filter(key -> !key.equals(aim))
+                .filter(key -> !key.equals(aim.text(ledger.order(), effect.operation)))
                 .map(key -> request.aimedAt(new CallKey(0, key)))
                 .orElse(request);
         if (call.operation() != effect.undo) {
             return madeOrDue(ledger.capture(), latest);
         }
-        if (effect == Effect.HOLD && !isHoldLive() && isAfterLatestHold(aim)) {
+        if (effect == Effect.HOLD && !isHoldLive() && ledger.made(effect).isPresent() && !ledger.hasHoldSince(aim)) {
             // That authorization may still be on its way, and only a void that names it can stop it.
             return new Due(request);
         }
         if (ended) {
-
-            return madeOrDue(ledger.undone(effect), latest);
+            // An earlier void has released the hold, but doesn't say that the order was cancelled.
+            boolean unmarked = call.key().tries() > Ledger.TRIES_BEFORE_CANCELLING_VOID && !ledger.isCancelled();
+            return madeOrDue(ledger.undone(effect).filter(_ -> !unmarked), latest);
         }
         boolean overtaken = ledger.capture().isPresent() || (isHoldLive() && !latest.equals(request));
         return overtaken
@@ -75,17 +77,19 @@ final class Reconciliation {
 
     /** An authorization from before this call's key is one that the step knows, and has had voided. */
     private Finding authorization(Call call, CallRequest request) {
-        if (!isHoldLive() && request.renewedIn() == incarnation && !ledger.isRenewalDeclined()) {
+        if (!confirmed && ledger.isCancelled()) {
+            return new Ended(ledger.isRenewalDeclined());
+        }
+        boolean declined = !confirmed
+                && ledger.authorizationsSince(call.key()).outcome(effect).isPresent()
+                && ledger.isCalledOff();
+        if (!isHoldLive() && request.renewedIn() == incarnation && !declined) {
             // The operator has asked since the restore, and so not for any hold that the ledger has.
             return new Due(request);
         }
-        Ledger unknown = isHoldLive()
-                ? ledger
-                : ledger.only(verdict -> verdict.getKey().equals(call.key().text(orderId, effect.operation))
-                        || triesOf(verdict.getKey()) >= call.key().tries());
-
+        Ledger unknown = isHoldLive() ? ledger : ledger.authorizationsSince(call.key());
         return madeOrDue(
-                unknown.outcome(effect)
+                (declined ? unknown.latestAuthorization() : unknown.outcome(effect))
                         .map(verdict -> verdict.toBuilder()
                                 .setExpiresAt(ledger.holdExpiresAt())
                                 .build()),
@@ -96,16 +100,6 @@ final class Reconciliation {
         return ledger.isCalledOff()
                 ? new Ended(ledger.isRenewalDeclined())
                 : madeOrDue(ledger.outcome(effect), request.withHoldUntil(ledger.holdExpiresAt()));
-    }
-
-    private boolean isAfterLatestHold(String key) {
-        return ledger.made(effect)
-                .filter(hold -> triesOf(hold.getKey()) < triesOf(key))
-                .isPresent();
-    }
-
-    private int triesOf(String key) {
-        return CallKey.parse(key, orderId, effect.operation).tries();
     }
 
     private boolean isHoldLive() {

@@ -38,6 +38,10 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         record.number(state.tries().forward())
                 .number(state.tries().undo())
                 .number(state.tries().capture());
+        record.number(state.hold().heldInReplay())
+                .flag(state.hold().confirmed())
+                .number(state.hold().reversalFailingSince())
+                .flag(state.hold().warehouseUnchecked());
         record.number(state.incarnation());
     }
 
@@ -51,6 +55,9 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 record.flag() ? CALLS.read(record) : null,
                 record.count(),
                 new StepState.Tries(record.count(), record.count(), record.count()),
+                record.format() < 2
+                        ? StepState.Hold.NONE
+                        : new StepState.Hold(record.count(), record.flag(), record.number(), record.flag()),
                 record.count());
     }
 
@@ -71,6 +78,11 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                         ? StepState.Tries.NONE
                         : new StepState.Tries(
                                 row.getTries(0), row.getTries(1), row.getTriesCount() > 2 ? row.getTries(2) : 0),
+                new StepState.Hold(
+                        row.getHeldInReplay(),
+                        row.getConfirmed(),
+                        row.getReversalFailingSince(),
+                        row.getWarehouseUnchecked()),
                 row.getIncarnation());
     }
 
@@ -94,6 +106,10 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 .addTries(state.tries().forward())
                 .addTries(state.tries().undo())
                 .addTries(state.tries().capture())
+                .setHeldInReplay(state.hold().heldInReplay())
+                .setConfirmed(state.hold().confirmed())
+                .setReversalFailingSince(state.hold().reversalFailingSince())
+                .setWarehouseUnchecked(state.hold().warehouseUnchecked())
                 .setIncarnation(state.incarnation());
         CallKey key = state.made();
         if (key != null) {

@@ -34,6 +34,11 @@ public interface StepRules {
         return Optional.empty();
     }
 
+    /** What it announces when an operator has settled a refused undo by other means. */
+    default Optional<OrderEvent> dismissed() {
+        return Optional.empty();
+    }
+
     List<Class<? extends OrderEvent>> publishes();
 
     /**
@@ -72,6 +77,9 @@ public interface StepRules {
 
     /** The undo left nothing behind. */
     record Undone() implements Outcome {}
+
+    /** The capture found no hold to take. */
+    record Lapsed() implements Outcome {}
 
     /** A follow-up can't be done. */
     record Refused() implements Outcome {}

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import larkspur.events.CallFormat;
 import larkspur.events.CallRequest;
 import larkspur.events.Events;
@@ -22,6 +23,7 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.Steps;
@@ -32,6 +34,7 @@ import larkspur.rules.Layout;
 import larkspur.rules.Message;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
+import larkspur.rules.Transactions;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
@@ -39,6 +42,8 @@ import larkspur.rules.v1.Verdict;
 
 /** Makes a service of a step's rules, by adding what every step does when it is delayed, parked or replayed. */
 public final class StepService implements Caller {
+    private static final int WAITS_AT_A_TIME = 200;
+
     private final StepRules rules;
     private final StepLayout layout;
     private final Reactions reactions = new Reactions();
@@ -151,7 +156,7 @@ public final class StepService implements Caller {
 
     @Override
     public Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts) {
-        return stepOf(tx, subject, call).reconcile(call, new Ledger(verdicts));
+        return stepOf(tx, subject, call).reconcile(call, new Ledger(new OrderRef(subject.key()).id(), verdicts));
     }
 
     @Override
@@ -164,6 +169,37 @@ public final class StepService implements Caller {
         StepDelayed delay =
                 new StepDelayed(rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis());
         tx.publish(new Message(subject, call.replay(), false, delay));
+    }
+
+    @Override
+    public void onFollowUpFailed(Transaction tx, Subject subject, Call call, String error, Duration budget) {
+        if (rules.isRepeatable() && call.operation() == rules.effect().undo) {
+            stepOf(tx, subject, call).reversalFailed(error, budget);
+        }
+    }
+
+    @Override
+    public boolean watchFollowUps(Transactions store, Predicate<Call.Operation> isDown, Duration budget) {
+        if (!rules.isRepeatable()) {
+            return false;
+        }
+        List<ReversalWaits.Due> waits = new ArrayList<>();
+        store.attempt(tx -> waits.addAll(ReversalWaits.due(tx, WAITS_AT_A_TIME)));
+        for (ReversalWaits.Due wait : waits) {
+            store.attempt(tx -> {
+                ReversalWaits.remove(tx, wait);
+                Subject order = tx.subject(wait.order());
+                StepWork step = stepOf(new OrderWork(tx, order, wait.replay(), false));
+                if (step.awaitsReversal(wait.replay())) {
+                    long failing = isDown.test(rules.effect().undo)
+                            ? step.reversalFailed("the last hold could not be voided: the provider was down", budget)
+                            : 0;
+                    ReversalWaits.add(tx, order, wait.replay(), failing);
+                }
+                return true;
+            });
+        }
+        return waits.size() == WAITS_AT_A_TIME;
     }
 
     @Override

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param request in {@code DONE}, the forward call's request, if the step may have to make it again
  * @param parked the forward call that was given up, or that waits for a reversal
  * @param refused a follow-up that waits for an operator. It is in doubt if its answer could not be used
+ * @param hold only payment's changes
  * @param incarnation the store's, when this step last knew all that had been done for the order
  */
 record StepState(
@@ -25,7 +26,38 @@ record StepState(
         @Nullable Call refused,
         int endedInReplay,
         Tries tries,
+        Hold hold,
         int incarnation) {
+    /**
+     * What decides whether a hold is made again, and what follows then.
+     *
+     * @param heldInReplay the replay in which the latest hold was made. Each replay may make one
+     * @param confirmed the order stands, so it can neither be stuck nor rejected, and a new hold is captured at once
+     * @param reversalFailingSince since when the void that a replay waits for has been failing, on the store's elapsed time, or 0
+     * @param warehouseUnchecked the order is from before a cold start, and only payment's provider has been asked about it
+     */
+    record Hold(int heldInReplay, boolean confirmed, long reversalFailingSince, boolean warehouseUnchecked) {
+        static final Hold NONE = new Hold(0, false, 0, false);
+
+        Hold heldIn(int replay) {
+            return replay == heldInReplay
+                    ? this
+                    : new Hold(replay, confirmed, reversalFailingSince, warehouseUnchecked);
+        }
+
+        Hold ofConfirmedOrder() {
+            return new Hold(heldInReplay, true, reversalFailingSince, warehouseUnchecked);
+        }
+
+        Hold failingSince(long millis) {
+            return new Hold(heldInReplay, confirmed, millis, warehouseUnchecked);
+        }
+
+        Hold withWarehouseUnchecked() {
+            return new Hold(heldInReplay, confirmed, reversalFailingSince, true);
+        }
+    }
+
     /** How many keys each of a step's operations has had. No replay resets them. */
     record Tries(int forward, int undo, int capture) {
         static final Tries NONE = new Tries(0, 0, 0);

@@ -7,6 +7,7 @@ import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
+import larkspur.verify.evidence.Step;
 
 /** P13: a replay gets a stuck order moving, and does nothing to a final one. */
 final class Replays {
@@ -36,7 +37,8 @@ final class Replays {
                 return;
             }
             for (Effect effect : order.effects()) {
-                if (terms.before(settled.answeredMicros(), effect.fromMicros())) {
+                if (terms.before(settled.answeredMicros(), effect.fromMicros())
+                        && !isOwedHold(order, settled, effect)) {
                     findings.flag(
                             P13,
                             order,
@@ -45,6 +47,17 @@ final class Replays {
                 }
             }
         }
+    }
+
+    /** A confirmed order whose capture found no hold is still to be paid for. */
+    private static boolean isOwedHold(OrderEvidence order, Sighting settled, Effect effect) {
+        return settled.is("confirmed")
+                && effect.step() == Step.PAYMENT
+                && order.calls("capture").stream()
+                        .anyMatch(capture -> capture.getResult().equals("no_hold")
+                                && capture.getSeq() < effect.made().getSeq())
+                && order.executed("capture").stream()
+                        .allMatch(capture -> capture.getSeq() > effect.made().getSeq());
     }
 
     private static void checkStillStuck(

@@ -48,12 +48,12 @@ final class Attempts {
         if (!isBehind(tx, order)) {
             return;
         }
-        OutageClock clock = clock(tx, order.step);
+        OutageClock clock = clock(tx, countedStep(order));
         Backoff backoff = Backoff.of(key);
         long failing = failingMillis(order, clock);
         long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.failingMillis);
         order.version += rounds + clock.getChanges() - order.outageChanges;
-        order.reason = Steps.unavailable(order.step);
+        order.reason = Steps.unavailable(countedStep(order));
         order.failingMillis = failing;
         order.nextAttemptAt = clock.getDown()
                 ? clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing
@@ -63,15 +63,21 @@ final class Attempts {
 
     /** The order has entered a step or a replay, and is at its first attempt. */
     static void restart(Transaction tx, OrderState order) {
-        order.reason = Reason.NO_REASON;
         order.failingMillis = 0;
+        carryOn(tx, order);
+    }
+
+    /** The order now waits for another provider, as when a renewal begins or ends. Its attempt can't go back within a step. */
+    static void carryOn(Transaction tx, OrderState order) {
+        order.reason = Reason.NO_REASON;
         order.nextAttemptAt = 0;
-        countNow(tx, order, clock(tx, order.step));
+        order.countsOnPayment = order.isRenewing();
+        countNow(tx, order, clock(tx, countedStep(order)));
     }
 
     /** The order's own call has failed. */
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
-        order.reason = Steps.unavailable(order.step);
+        order.reason = Steps.unavailable(countedStep(order));
         order.countedAt = tx.wallMillis();
         order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
         order.nextAttemptAt = delay.nextAttemptAt();
@@ -80,13 +86,22 @@ final class Attempts {
     /** The clock ticks four times a second, but changes what a reader sees only when it starts, stops or ends a round. */
     static void awaitChange(Transaction tx, ByteString key, OrderState order) {
         if (order.isMoving()) {
-            OutageClock clock = clock(tx, order.step);
+            OutageClock clock = clock(tx, countedStep(order));
             long changes = clock.getChanges();
             long failing = failingMillis(order, clock);
             long nextRound = clock.getDownMillis() + Backoff.of(key).nextAttemptAt(failing) - failing;
-            clockOf(order.step)
+            clockOf(countedStep(order))
                     .awaitChange(tx, next -> next.getChanges() != changes || next.getDownMillis() >= nextRound);
         }
+    }
+
+    /** Whether it shows a next attempt that is past, since it only waits for its turn or for that attempt's answer. */
+    static boolean hasPassedNextAttempt(Transaction tx, OrderState order) {
+        return order.nextAttemptAt != 0 && order.nextAttemptAt <= tx.wallMillis() && !isBehind(tx, order);
+    }
+
+    private static Step countedStep(OrderState order) {
+        return order.countsOnPayment ? Step.PAYMENT : order.step;
     }
 
     private static long failingMillis(OrderState order, OutageClock clock) {
@@ -109,7 +124,7 @@ final class Attempts {
         if (!order.isMoving()) {
             return false;
         }
-        OutageClock clock = clock(tx, order.step);
+        OutageClock clock = clock(tx, countedStep(order));
         return clock.getDown() || clock.getChanges() != order.outageChanges;
     }
 

@@ -36,21 +36,19 @@ public final class Interventions {
         };
     }
 
-    /** Not a refused unbooking, since the release of the goods and the hold waits for that. */
     private static Optional<Refusal> dismissRefused(StoredOrder order) {
         List<OrderRow.Letter> letters = order.state().letters;
         if (!order.state().isFinal()
                 || letters.isEmpty()
-                || letters.stream()
-                        .anyMatch(letter ->
-                                letter.getReason() != Reason.PROVIDER_REFUSED || letter.getStep() == Step.SHIPPING)) {
+                || letters.stream().anyMatch(letter -> letter.getReason() != Reason.PROVIDER_REFUSED)) {
             return Optional.of(Refusal.NOT_DISMISSIBLE);
         }
         order.change(state -> {
             DeadLetters.removeAll(order, state);
-            state.dismissed = true;
-            if (state.hold == Hold.HELD && letters.stream().anyMatch(letter -> letter.getStep() == Step.PAYMENT)) {
-                state.hold = Hold.UNKNOWN;
+            // After any other step's dismissal the void is still to come.
+            if (letters.stream().anyMatch(letter -> letter.getStep() == Step.PAYMENT)) {
+                state.dismissed = true;
+                state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
             }
         });
         letters.forEach(

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 enum OrderLayout implements Layout<OrderState> {
     ORDERS;
 
+    /** A stored renewal's list of steps begins with this, so that it is never empty. */
+    private static final Letter RENEWAL = DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true);
+
     @Override
     public OrderState copy(OrderState state) {
         return state.clone();
@@ -58,7 +61,7 @@ enum OrderLayout implements Layout<OrderState> {
                 .number(order.replays)
                 .number(order.resumedIn)
                 .number(order.incarnation)
-                .number(order.parkedBeforeTry);
+                .number(storedParkedBeforeTry(order));
         record.flag(order.dismissed)
                 .flag(order.unverified)
                 .flag(order.reconciled)
@@ -70,8 +73,9 @@ enum OrderLayout implements Layout<OrderState> {
             record.number(entry);
         }
         writeAll(order.letters, Letter::toByteString, record);
-        writeAll(order.afterRenewal, Letter::toByteString, record);
-        writeAll(order.eventsAfterRenewal, Function.identity(), record);
+        writeAll(stepsAfterRenewal(order), Letter::toByteString, record);
+        writeAll(eventsAfterRenewal(order), Function.identity(), record);
+        record.number(order.changedIn).number(order.unchargedIn).flag(order.countsOnPayment);
     }
 
     @Override
@@ -108,8 +112,15 @@ enum OrderLayout implements Layout<OrderState> {
         order.history =
                 LongStream.generate(record::number).limit(record.number()).toArray();
         order.letters = readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes));
-        order.afterRenewal = readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes));
-        order.eventsAfterRenewal = readAll(record, Function.identity());
+        loadRenewal(
+                order,
+                readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes)),
+                readAll(record, Function.identity()));
+        if (record.format() >= 2) {
+            order.changedIn = record.count();
+            order.unchargedIn = record.count();
+            order.countsOnPayment = record.flag();
+        }
         return order;
     }
 
@@ -160,8 +171,10 @@ enum OrderLayout implements Layout<OrderState> {
         order.parkedBeforeTry = open.getParkedBeforeTry();
         order.mayRenew = open.getMayRenew();
         order.warnedOfVoid = open.getWarnedOfVoid();
-        order.afterRenewal = open.getAfterRenewalList();
-        order.eventsAfterRenewal = open.getEventsAfterRenewalList();
+        order.changedIn = row.getChangedIn();
+        order.unchargedIn = open.getUnchargedIn();
+        order.countsOnPayment = open.getCountsOnPayment();
+        loadRenewal(order, open.getAfterRenewalList(), open.getEventsAfterRenewalList());
         return order;
     }
 
@@ -183,6 +196,7 @@ enum OrderLayout implements Layout<OrderState> {
                 .setResumedIn(order.resumedIn)
                 .setDismissed(order.dismissed)
                 .setIncarnation(order.incarnation)
+                .setChangedIn(order.changedIn)
                 .setUnverified(order.unverified);
         for (long entry : order.history) {
             row.addHistory(entry);
@@ -203,13 +217,39 @@ enum OrderLayout implements Layout<OrderState> {
                     .setNextAttemptAt(order.nextAttemptAt)
                     .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
-                    .setParkedBeforeTry(order.parkedBeforeTry)
+                    .setParkedBeforeTry(storedParkedBeforeTry(order))
                     .setMayRenew(order.mayRenew)
                     .setWarnedOfVoid(order.warnedOfVoid)
-                    .addAllAfterRenewal(order.afterRenewal)
-                    .addAllEventsAfterRenewal(order.eventsAfterRenewal));
+                    .setUnchargedIn(order.unchargedIn)
+                    .setCountsOnPayment(order.countsOnPayment)
+                    .addAllAfterRenewal(stepsAfterRenewal(order))
+                    .addAllEventsAfterRenewal(eventsAfterRenewal(order)));
         }
         Tables.ORDERS.put(rows, subject.key(), row.build());
+    }
+
+    /** Only one of the step and the renewal can have parked the order, so they share a stored field. */
+    private static int storedParkedBeforeTry(OrderState order) {
+        return order.renewal == null ? order.parkedBeforeTry : order.renewal.parkedBeforeTry();
+    }
+
+    private static List<Letter> stepsAfterRenewal(OrderState order) {
+        return order.renewal == null
+                ? List.of()
+                : Stream.concat(Stream.of(RENEWAL), order.renewal.steps().stream())
+                        .toList();
+    }
+
+    private static List<ByteString> eventsAfterRenewal(OrderState order) {
+        return order.renewal == null ? List.of() : order.renewal.events();
+    }
+
+    private static void loadRenewal(OrderState order, List<Letter> steps, List<ByteString> events) {
+        if (!steps.isEmpty()) {
+            order.renewal = new Renewal(steps.subList(1, steps.size()), events, order.parkedBeforeTry);
+            order.parkedClean = false;
+            order.parkedBeforeTry = 0;
+        }
     }
 
     private static <T> void writeAll(List<T> items, Function<T, ByteString> encode, RecordWriter record) {

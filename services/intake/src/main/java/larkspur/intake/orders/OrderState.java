@@ -9,6 +9,7 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that intake knows of an order, but for its name and basket. Arrays and lists are replaced and never changed, so a shallow
@@ -57,6 +58,9 @@ final class OrderState implements Cloneable {
     /** Readers have been told that its hold and its charge are unknown. */
     boolean unverified;
 
+    /** Until it is finished: the store's incarnation in which it last changed. */
+    int changedIn;
+
     // The rest matters only until it is final.
 
     /** The time spent failing in this step and replay, as of the readings of the outage clock that follow. */
@@ -71,15 +75,19 @@ final class OrderState implements Cloneable {
 
     long nextAttemptAt;
 
-    /** What a replay takes up once the hold has been renewed: the steps' parked work, and intake's own parked envelopes. */
-    List<Letter> afterRenewal = List.of();
+    /** The readings above are of payment's outage clock, whatever its step. */
+    boolean countsOnPayment;
 
-    List<ByteString> eventsAfterRenewal = List.of();
+    @Nullable
+    Renewal renewal;
+
+    /** The store's incarnation in which a look-up has shown that no capture had been made. Only intake can start one after that. */
+    int unchargedIn;
 
     /** The providers had done something for it that a cold start may have made the steps forget. */
     boolean reconciled;
 
-    /** The step at which it was last parked had no call that may have taken effect. */
+    /** Its own step parked it, and had no call that may have taken effect. */
     boolean parkedClean;
 
     /** The count in the first forward key that could have had no effect then, or 0 if that is unknown. */
@@ -100,7 +108,7 @@ final class OrderState implements Cloneable {
     }
 
     boolean isRenewing() {
-        return !afterRenewal.isEmpty();
+        return renewal != null;
     }
 
     /** Whether it shows a hold that no capture has taken. */
@@ -142,8 +150,9 @@ final class OrderState implements Cloneable {
         outageChanges = 0;
         countedAt = 0;
         nextAttemptAt = 0;
-        afterRenewal = List.of();
-        eventsAfterRenewal = List.of();
+        countsOnPayment = false;
+        renewal = null;
+        unchargedIn = 0;
         reconciled = false;
         parkedClean = false;
         parkedBeforeTry = 0;

@@ -22,6 +22,9 @@ final class Overdue {
         if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, tx.wallMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
+        if (Attempts.hasPassedNextAttempt(tx, state)) {
+            order.change(next -> next.nextAttemptAt = 0);
+        }
         // After the clock has been set back, the wait is of unknown length.
         if (state.isMoving()
                 && Math.abs(tx.wallMillis() - state.countedAt) >= LONGEST_SILENCE_MILLIS

@@ -21,6 +21,7 @@ import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
@@ -74,8 +75,8 @@ public final class Progress {
                 Undeliverable.class,
                 (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
         onFresh(StepDelayed.class, Progress::delayed);
-        onFresh(StepParked.class, Progress::parked);
-        on(FollowUpParked.class, Progress::followUpParked);
+        reactions.on(StepParked.class, Progress::parked);
+        reactions.on(FollowUpParked.class, Progress::followUpParked);
         onFresh(HoldReleased.class, (order, _) -> holdReleased(order));
         reactions.on(OutageTicked.class, (work, tick) -> Attempts.tick(work.tx(), tick));
     }
@@ -217,8 +218,10 @@ public final class Progress {
     }
 
     private static void delayed(StoredOrder order, StepDelayed delay) {
-        if (order.state().isMoving()
-                && delay.step().getNumber() >= order.state().step.getNumber()) {
+        boolean awaited = order.state().isRenewing()
+                ? delay.step() == Step.PAYMENT
+                : delay.step().getNumber() >= order.state().step.getNumber();
+        if (order.state().isMoving() && awaited) {
             order.change(state -> {
                 reach(order, state, delay.step());
                 Attempts.delay(order.tx(), state, delay);
@@ -226,11 +229,14 @@ public final class Progress {
         }
     }
 
-    private static void parked(StoredOrder order, StepParked parked) {
-        boolean voided = parked.error().equals(Holds.FOUND_VOIDED);
+    private static void parked(OrderWork work, StepParked parked) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        if (isStale(order, work.replay())) {
+            return;
+        }
         if (parked.step() != Step.PAYMENT
-                && (voided || parked.reason() == Reason.HOLD_EXPIRED)
-                && Replays.mayRenew(order, voided)) {
+                && (parked.holdVoided() || parked.reason() == Reason.HOLD_EXPIRED)
+                && Replays.mayRenew(order, parked.holdVoided())) {
             order.change(state -> reach(order, state, parked.step()));
             Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());
             return;
@@ -239,20 +245,31 @@ public final class Progress {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), true);
             reach(order, state, parked.step());
             stick(order, state, parked.reason());
-            state.parkedClean = parked.clean();
-            state.parkedBeforeTry = parked.nextTry();
+            if (state.renewal != null) {
+                state.renewal = state.renewal.parkedBefore(parked.step() == Step.PAYMENT ? parked.nextTry() : 0);
+            } else if (parked.step() == state.step) {
+                state.parkedClean = parked.clean();
+                state.parkedBeforeTry = parked.nextTry();
+            }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;
             }
         });
+        if (parked.clean() && work.reconcile()) {
+            // The step could not look the order up, so it is stuck as one in an old copy is.
+            Reconciler.doubt(order);
+        }
         Reconciler.checkUntilAnswered(order);
     }
 
-    private static void followUpParked(StoredOrder order, FollowUpParked parked) {
+    private static void followUpParked(OrderWork work, FollowUpParked parked) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
         order.change(state -> {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), false);
+            // A later replay may have taken the capture up again.
             if (parked.step() == Step.PAYMENT
-                    && parked.reason() == Reason.PROVIDER_REFUSED
+                    && work.replay() >= state.replays
+                    && parked.reason() != Reason.PROCESSING_ERROR
                     && state.charge == Charge.CHARGING) {
                 History.add(state, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
                 state.charge = Charge.FAILED;
@@ -282,6 +299,7 @@ public final class Progress {
             state.nextAttemptAt = 0;
             state.parkedClean = false;
             state.parkedBeforeTry = 0;
+            state.renewal = state.renewal == null ? null : state.renewal.parkedBefore(0);
             state.mayRenew = false;
             state.warnedOfVoid = false;
         }

@@ -4,7 +4,6 @@ import java.util.List;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
-import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
@@ -15,7 +14,6 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
-import larkspur.rules.CallKey;
 import larkspur.rules.Message;
 import larkspur.rules.Transaction;
 
@@ -38,7 +36,7 @@ public final class Reconciler {
         if (!isBehind(order)) {
             return false;
         }
-        if (!order.state().unverified) {
+        if (!order.state().unverified || order.state().changedIn != order.tx().incarnation()) {
             order.change(state -> state.unverified = true);
         }
         // A final order that needs no operator waits only for its capture or void, whose answer settles all.
@@ -114,19 +112,20 @@ public final class Reconciler {
     }
 
     /** Takes the providers' answer to a look-up that was asked for when the order had the given version. */
-    public static void lookedUp(StoredOrder order, long version, Ledger ledger) {
+    public static void lookedUp(StoredOrder order, long version, Ledger shown) {
         // If the order has changed meanwhile, the verdicts may be older than its state.
         if (!isBehind(order) || order.state().version != version) {
             check(order);
             return;
         }
         boolean stuck = order.state().status == Status.STUCK;
-        boolean voidIsNews = !order.state().isRenewing()
-                && order.state().holdExpiresAt != Holds.GONE
-                && showsForgottenVoid(order, ledger);
+        ForgottenWork forgotten =
+                new ForgottenWork(order.state(), shown, order.tx().wallMillis());
+        Ledger ledger = stuck ? forgotten.withoutUnheardDeclines() : shown;
+        boolean voidIsNews = forgotten.showsVoid();
         boolean replayed = order.state().isFinal()
                 ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
-                : stuck && hasMovedOn(order, ledger);
+                : stuck && forgotten.showsReplay();
         order.change(state -> {
             // Only a confirmed order may say what became of its capture, and this one is not confirmed here yet.
             state.unverified = !state.isFinal() && ledger.wasConfirmed();
@@ -152,48 +151,6 @@ public final class Reconciler {
     static boolean isBehind(StoredOrder order) {
         return order.state().incarnation != order.tx().incarnation()
                 && !order.state().isFinished();
-    }
-
-    /** Payment itself voids an authorization that it is unsure of. One under a later key comes from a forgotten replay. */
-    private static boolean showsForgottenVoid(StoredOrder order, Ledger ledger) {
-        if (ledger.undone(Effect.HOLD).isEmpty()) {
-            return false;
-        }
-        int nextTry = order.state().parkedBeforeTry;
-        String id = new OrderRef(order.subject().key()).id();
-        return order.state().step != Step.PAYMENT
-                || (nextTry != 0
-                        && ledger.made(Effect.HOLD)
-                                .filter(hold -> CallKey.parse(hold.getKey(), id, Effect.HOLD.operation)
-                                                .tries()
-                                        >= nextTry)
-                                .isPresent());
-    }
-
-    /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
-    private static boolean hasMovedOn(StoredOrder order, Ledger ledger) {
-        if (ledger.capture().isPresent()) {
-            return true;
-        }
-
-        return switch (order.state().step) {
-            case PAYMENT ->
-                ledger.outcome(Effect.RESERVATION).isPresent()
-                        || (order.state().hold == Hold.NONE
-                                && (ledger.hasUnreversedHold()
-                                        || !Holds.hasExpired(
-                                                ledger.holdExpiresAt(),
-                                                order.tx().wallMillis())));
-            case STOCK ->
-                ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(order, ledger, Effect.RESERVATION);
-            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(order, ledger, Effect.BOOKING);
-        };
-    }
-
-    private static boolean wasCalledSince(StoredOrder order, Ledger ledger, Effect effect) {
-        return order.state().parkedClean
-                ? ledger.outcome(effect).isPresent()
-                : ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect);
     }
 
     /** Its dead letter must not go on blaming an outage, which would have it replayed with all the others. */

@@ -1,14 +1,11 @@
 package larkspur.intake.orders;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.stream.Stream;
 import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent.Replayed;
@@ -29,12 +26,10 @@ import larkspur.rules.v1.Envelope;
  * first renews that, and the rest of the replay waits in the order's state. A replay that finds out only later renews it then.
  */
 final class Replays {
-    private static final Letter RENEWAL = DeadLetters.letter(Step.PAYMENT, Reason.NO_REASON, true);
-
     private Replays() {}
 
-    /** @param mayRenew false if the replay only retraces one that the providers have already seen */
-    static void replay(StoredOrder order, boolean mayRenew) {
+    /** @param asked whether an operator has. Otherwise the replay only retraces one that the providers have already seen */
+    static void replay(StoredOrder order, boolean asked) {
         if (order.state().letters.isEmpty()) {
             return;
         }
@@ -52,7 +47,9 @@ final class Replays {
                                 () -> own.add(event));
             }
         }
-        boolean renew = stuck && mayRenew && !order.state().isRenewing() && needsRenewal(order, letters.values(), own);
+        // An order that has not been looked up may have been cancelled since its copy, and must get no hold then.
+        boolean mayRenew = stuck && asked && !order.state().isRenewing() && !Reconciler.isBehind(order);
+        boolean renew = mayRenew && needsRenewal(order, letters.values(), own);
         order.change(state -> {
             DeadLetters.removeAll(order, state);
             History.add(state, state.step, Outcome.REPLAYED, order.age());
@@ -61,22 +58,27 @@ final class Replays {
                 state.status = Status.REPLAYING;
                 state.replays++;
                 // After a restore, payment may take up a hold that it had forgotten instead of making one.
-                state.mayRenew =
-                        mayRenew && !renew && !state.isRenewing() && (state.step != Step.PAYMENT || state.reconciled);
+                state.mayRenew = mayRenew && (state.step != Step.PAYMENT || state.reconciled);
                 Attempts.restart(order.tx(), state);
+            } else if (asked && state.status == Status.CONFIRMED && letters.containsKey(Step.PAYMENT)) {
+                // Payment makes one hold in each replay, should the capture find the last one gone.
+                state.replays++;
             }
-            if (renew) {
-                letters.put(Step.PAYMENT, RENEWAL);
-                state.afterRenewal = List.copyOf(letters.values());
-                state.eventsAfterRenewal =
-                        own.stream().map(Envelope::toByteString).toList();
-                letters.keySet().retainAll(Set.of(Step.PAYMENT));
-                own.clear();
+            if (!renew) {
+                letters.values().forEach(letter -> showAhead(state, letter.getStep(), stuck && letter.getForward()));
             }
-            letters.values().forEach(letter -> showAhead(state, letter.getStep(), stuck && letter.getForward()));
         });
+        if (renew) {
+            letters.remove(Step.PAYMENT);
+            renew(order, List.copyOf(letters.values()), own);
+            return;
+        }
         own.forEach(order.tx()::redeliver);
-        letters.values().forEach(letter -> announce(order, letter.getStep(), stuck && letter.getForward(), false));
+        Scope renewing = asked ? Scope.RENEW_HOLD : Scope.RETRACE_RENEWAL;
+        for (Letter letter : letters.values()) {
+            Scope resuming = letter.getStep() == Step.PAYMENT && order.state().isRenewing() ? renewing : Scope.RESUME;
+            announce(order, letter.getStep(), stuck && letter.getForward() ? resuming : Scope.FOLLOW_UPS, false);
+        }
     }
 
     /**
@@ -94,32 +96,34 @@ final class Replays {
     static void renew(StoredOrder order, List<Letter> parked, List<Envelope> own) {
         order.change(state -> {
             state.mayRenew = false;
-            state.afterRenewal =
-                    Stream.concat(Stream.of(RENEWAL), parked.stream()).toList();
-            state.eventsAfterRenewal = own.stream().map(Envelope::toByteString).toList();
+            state.renewal =
+                    new Renewal(parked, own.stream().map(Envelope::toByteString).toList(), 0);
+            state.parkedClean = false;
+            state.parkedBeforeTry = 0;
+            Attempts.carryOn(order.tx(), state);
             showAhead(state, Step.PAYMENT, true);
         });
-        announce(order, Step.PAYMENT, true, false);
+        announce(order, Step.PAYMENT, Scope.RENEW_HOLD, false);
     }
 
     static void renewed(StoredOrder order, long holdExpiresAt) {
         if (order.state().isFinal()) {
             return;
         }
-        List<Letter> letters = order.state().afterRenewal;
-        List<ByteString> own = order.state().eventsAfterRenewal;
+        Renewal renewal = order.state().renewal;
         order.change(state -> {
             state.hold = Hold.HELD;
             state.holdExpiresAt = holdExpiresAt;
             state.resumedIn = state.replays;
-            state.reason = Reason.NO_REASON;
-            state.afterRenewal = List.of();
-            state.eventsAfterRenewal = List.of();
+            state.renewal = null;
+            if (state.isMoving()) {
+                Attempts.carryOn(order.tx(), state);
+            }
         });
-        own.forEach(event -> order.tx().redeliver(Bytes.decode(Envelope.parser(), event)));
-        for (Letter letter : letters) {
-            if (letter.getStep() != Step.PAYMENT) {
-                announce(order, letter.getStep(), letter.getForward(), true);
+        if (renewal != null) {
+            renewal.events().forEach(event -> order.tx().redeliver(Bytes.decode(Envelope.parser(), event)));
+            for (Letter letter : renewal.steps()) {
+                announce(order, letter.getStep(), letter.getForward() ? Scope.RESUME : Scope.FOLLOW_UPS, true);
             }
         }
     }
@@ -143,14 +147,11 @@ final class Replays {
         return inDoubt ? Holds.hasExpired(expiresAt, now) : Holds.needsRenewal(expiresAt, now);
     }
 
-    private static void announce(StoredOrder order, Step step, boolean resume, boolean renewed) {
+    private static void announce(StoredOrder order, Step step, Scope scope, boolean renewed) {
         OrderState state = order.state();
-        Scope resuming = step == Step.PAYMENT && state.isRenewing() ? Scope.RENEW_HOLD : Scope.RESUME;
         boolean knowsExpiry = step != Step.PAYMENT && (renewed || state.holdExpiresAt != 0);
-        order.publish(new Replayed(
-                step,
-                resume ? resuming : Scope.FOLLOW_UPS,
-                knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
+        order.publish(
+                new Replayed(step, scope, knowsExpiry ? OptionalLong.of(state.holdExpiresAt) : OptionalLong.empty()));
     }
 
     /** What the replay may send to a provider shows before it can be sent. */

@@ -50,6 +50,7 @@ public final class StoredOrder {
         state.total = PackedBasket.total(subject.body());
         state.keyDigest = keyDigest;
         state.incarnation = tx.incarnation();
+        state.changedIn = tx.incarnation();
         state.stampAheadMillis = Stamps.millis(ref.stamp()) - tx.wallMillis();
         Attempts.restart(tx, state);
         StoredOrder order = new StoredOrder(tx, subject, state);
@@ -131,11 +132,18 @@ public final class StoredOrder {
         Attempts.settle(tx, subject.key(), state);
         change.accept(state);
         state.version++;
+        if (!wasFinished && state.changedIn != tx.incarnation()) {
+            // The state may be an old copy, whose next versions readers have already seen. No order changes once a
+            // millisecond for long, so the time of day is above all of them, also if the copy was restored before.
+            state.version = Math.max(state.version, tx.wallMillis());
+        }
+        state.changedIn = tx.incarnation();
         if (state.isFinal()) {
             state.close();
         }
         if (state.isFinished()) {
             state.incarnation = 0;
+            state.changedIn = 0;
             state.unverified = false;
         } else if (wasFinished) {
             state.incarnation = tx.incarnation();

@@ -18,6 +18,7 @@ import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
 import larkspur.rules.Rows;
 import larkspur.rules.Subject;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Fields are found by reflection, so a new one fails here until both stored forms have it. */
@@ -87,8 +88,13 @@ class OrderLayoutTest {
         return samples;
     }
 
-    private static Object otherThan(Object initial, Field field) {
+    private static Object otherThan(@Nullable Object initial, Field field) {
         return switch (initial) {
+            case null ->
+                new Renewal(
+                        List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true)),
+                        List.of(ByteString.copyFromUtf8("an event"), ByteString.EMPTY),
+                        7);
             case Boolean flag -> !flag;
             case Integer _ -> Integer.MAX_VALUE;
             // Negative, as a stamp's lead over the clock may be, and so as long as a number gets.
@@ -101,10 +107,7 @@ class OrderLayoutTest {
                         .filter(other -> !other.equals(value))
                         .findFirst()
                         .orElseThrow();
-            case List<?> _
-            when field.getGenericType().getTypeName().contains("Letter") ->
-                List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true));
-            case List<?> _ -> List.of(ByteString.copyFromUtf8("an event"), ByteString.EMPTY);
+            case List<?> _ -> List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true));
             default -> throw new AssertionError("no sample for " + field);
         };
     }

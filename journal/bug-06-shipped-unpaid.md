@@ -1,0 +1,17 @@
+# An order shipped unpaid if its hold ended before the capture
+
+**Found by** the project's own simulation, which excused it, and shown on real processes by an independent model tester.
+
+**How it showed.** Payment was down from the booking until the hold's end. The order read `confirmed`, `charge: failed`. A replay sent the same capture again, and a cancellation got 409.
+
+**Cause.** Payment dropped the card's token when the order was confirmed, and had no way from a refused capture back to an authorization.
+
+**Fix.** It keeps the token until the capture has succeeded. A replay sends the capture once more. If that finds no hold, the ordinary renewal follows (void, authorize), and the new hold is captured at once. Each replay may make one hold, so
+`replays` now rises for a confirmed order's capture. A confirmed order can be neither stuck nor rejected, so a decline or an outage files a dead letter that says so, and the operator replays or dismisses it. After a restore, a decline no longer ends an
+order whose ledger shows an attempt to capture.
+
+**Tests.** `RenewalTest`, with the origin `UNPAID` at every stage. The simulation's excuse and its closing dismissal are gone. `verify` forbade any effect after a final status, and now allows a hold between a refused capture and the one that succeeds.
+
+**What went wrong.** Once `ChoreographyTest` could refuse captures, one seed in 20,000 showed `charge: failed` on a charged card: the news of one replay's failure arrived after the next replay had begun. Such news now only files its letter.
+
+**Cost.** The token stays on disk for as long as the capture is owed. An order that an earlier release confirmed has no token left, and its letter says so.

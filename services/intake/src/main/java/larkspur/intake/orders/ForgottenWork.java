@@ -1,0 +1,88 @@
+package larkspur.intake.orders;
+
+import larkspur.events.Holds;
+import larkspur.events.Ledger;
+import larkspur.events.Ledger.Effect;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.Hold;
+import larkspur.rules.CallKey;
+
+/**
+ * What the providers show of a stuck order that its own state can't explain, and that an operator must therefore have caused in a time
+ * which a restore has forgotten. After a plain restart there is no such thing, and so the order stays stuck.
+ */
+final class ForgottenWork {
+    private final OrderState order;
+    private final Ledger ledger;
+    private final long now;
+
+    ForgottenWork(OrderState order, Ledger ledger, long now) {
+        this.order = order;
+        this.ledger = ledger;
+        this.now = now;
+    }
+
+    /** A decline under a key that payment gave up in doubt is one that nobody heard, and it ends nothing. */
+    Ledger withoutUnheardDeclines() {
+        if (!order.isRenewing() && order.step != Step.PAYMENT) {
+            return ledger;
+        }
+        return paymentsNextTry() == 0 ? ledger.withoutDeclines() : ledger.withoutDeclinesBefore(paymentsNextKey());
+    }
+
+    /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
+    boolean showsReplay() {
+        if (ledger.capture().isPresent()) {
+            return true;
+        }
+        if (hasUnreadNews()) {
+            return false;
+        }
+        if (order.isRenewing()) {
+            return hasLaterHold();
+        }
+        return switch (order.step) {
+            case PAYMENT ->
+                ledger.outcome(Effect.RESERVATION).isPresent()
+                        || (order.hold == Hold.NONE
+                                && (ledger.hasUnreversedHold() || !Holds.hasExpired(ledger.holdExpiresAt(), now)));
+            case STOCK -> ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(Effect.RESERVATION);
+            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(Effect.BOOKING);
+        };
+    }
+
+    /** Payment itself voids an authorization that it is unsure of, a hold that it renews, and that of an order that is turned down. */
+    boolean showsVoid() {
+        if (ledger.undone(Effect.HOLD).isEmpty()
+                || order.isRenewing()
+                || order.holdExpiresAt == Holds.GONE
+                || ledger.isRejected(Effect.RESERVATION)
+                || ledger.isRejected(Effect.BOOKING)) {
+            return false;
+        }
+        return order.step != Step.PAYMENT || hasLaterHold();
+    }
+
+    /** Intake has parked news of the steps, which may be any distance ahead of the order's own step. */
+    private boolean hasUnreadNews() {
+        return order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
+    }
+
+    private boolean wasCalledSince(Effect effect) {
+        return order.parkedClean
+                ? ledger.outcome(effect).isPresent()
+                : ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect);
+    }
+
+    private boolean hasLaterHold() {
+        return paymentsNextTry() != 0 && ledger.hasHoldSince(paymentsNextKey());
+    }
+
+    private CallKey paymentsNextKey() {
+        return CallKey.after(paymentsNextTry() - 1);
+    }
+
+    private int paymentsNextTry() {
+        return order.renewal == null ? order.parkedBeforeTry : order.renewal.parkedBeforeTry();
+    }
+}

@@ -1,0 +1,52 @@
+package larkspur.step;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.rules.Backoff;
+import larkspur.rules.Bytes;
+import larkspur.rules.Subject;
+import larkspur.rules.Table;
+import larkspur.rules.Transaction;
+import larkspur.step.v1.ReversalWait;
+
+/**
+ * The replays that wait for a void, by when each is next looked at. While voids are down for everyone theirs may never be tried, and
+ * this is then what makes the order's attempt rise and its budget end.
+ */
+final class ReversalWaits {
+    private static final Table<ReversalWait> WAITS = new Table<>('w', ReversalWait.getDefaultInstance());
+
+    record Due(ByteString key, int replay) {
+        ByteString order() {
+            return key.substring(Long.BYTES);
+        }
+    }
+
+    private ReversalWaits() {}
+
+    /** It is due at the next attempt of an order that has been failing for so long. */
+    static void add(Transaction tx, Subject order, int replay, long failingMillis) {
+        long due = tx.elapsedMillis() + Backoff.of(order.key()).nextAttemptAt(failingMillis) - failingMillis;
+        WAITS.put(
+                tx,
+                Bytes.of(due).concat(order.key()),
+                ReversalWait.newBuilder().setReplay(replay).build());
+    }
+
+    static List<Due> due(Transaction tx, int most) {
+        List<Due> due = new ArrayList<>();
+        WAITS.scan(
+                tx,
+                ByteString.EMPTY,
+                ByteString.EMPTY,
+                (key, wait) -> Bytes.longAt(key, 0) <= tx.elapsedMillis()
+                        && due.add(new Due(key, wait.getReplay()))
+                        && due.size() < most);
+        return due;
+    }
+
+    static void remove(Transaction tx, Due wait) {
+        WAITS.delete(tx, wait.key());
+    }
+}
