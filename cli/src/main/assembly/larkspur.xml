@@ -17,13 +17,14 @@
       <outputDirectory>lib</outputDirectory>
       <outputFileNameMapping>${artifact.groupId}.${artifact.artifactId}${dashClassifier?}.jar</outputFileNameMapping>
     </dependencySet>
-    <!-- Otherwise RocksDB and LZ4 unpack themselves into /tmp at every start, and every killed process leaves its copy behind. -->
+    <!-- Otherwise these unpack themselves into /tmp, which may be full or noexec, and every killed process leaves its copy behind. -->
     <dependencySet>
       <outputDirectory>lib/native</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>
         <include>org.rocksdb:rocksdbjni</include>
         <include>at.yawk.lz4:lz4-java</include>
+        <include>com.github.luben:zstd-jni</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
@@ -32,6 +33,8 @@
           <include>librocksdbjni-linux-aarch64.so</include>
           <include>net/jpountz/util/linux/amd64/*</include>
           <include>net/jpountz/util/linux/aarch64/*</include>
+          <include>linux/amd64/*</include>
+          <include>linux/aarch64/*</include>
         </includes>
       </unpackOptions>
     </dependencySet>

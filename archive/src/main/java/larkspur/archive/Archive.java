@@ -28,7 +28,7 @@ public final class Archive {
      * Where orders go, and when.
      *
      * @param age since its acceptance, after which a finished order goes
-     * @param writers is given two tasks at a time at most
+     * @param writers is given three tasks at a time at most
      */
     public record Setup(Vault vault, Duration age, Sizes sizes, Executor writers, Executor readers) {}
 
@@ -39,7 +39,7 @@ public final class Archive {
      */
     public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
 
-    private final Loop loop;
+    private final Waits waits;
     private final MemoryBudget budget;
     private final ReadRate rate;
     private final Errands reads;
@@ -50,7 +50,7 @@ public final class Archive {
     public Archive(Loop loop, RandomGenerator random, MemoryBudget budget, Intakes intakes, Optional<Setup> given) {
         this.budget = budget;
         this.rate = new ReadRate(loop);
-        this.loop = loop;
+        this.waits = new Waits(loop, budget);
         reads = new Errands(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
         if (given.isEmpty()) {
             reader = null;
@@ -59,13 +59,23 @@ public final class Archive {
         }
         Setup setup = given.get();
         Errands writes = new Errands(loop, setup.writers(), "Orders stay on the nodes, since archiving fails");
+        if (setup.vault() instanceof FolderVault folder) {
+            makePrivate(loop, folder, writes);
+        }
         Labels labels = new Labels(loop, random, intakes, setup.vault(), writes);
         Archivist archivist = new Archivist(loop, random, intakes, setup, labels, writes);
         reader = new Reader(loop, new Finder(setup.vault()), reads);
         Restorer restorer = new Restorer(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));
-        status = () ->
-                new Status(labels.usable().isPresent(), archivist.archived(), writes.failures(), reads.failures());
+        Errands checks = new Errands(
+                loop, setup.readers(), "A file of the archive fails its check, so its orders may not be read");
+        Scrubber scrubber = new Scrubber(loop, random, intakes, setup.vault(), labels, checks);
+        loop.execute(scrubber::rest);
+        status = () -> new Status(
+                labels.usable().isPresent(),
+                archivist.archived(),
+                writes.failures(),
+                reads.failures() + checks.failures());
     }
 
     /** Blocks, and returns the ids of the archives that any clusters have begun in the vault. */
@@ -83,16 +93,12 @@ public final class Archive {
      * @param waitUntilNanos until when a read may wait for a change
      */
     public void complete(int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
+        Optional<Reply> withoutIt = Recalled.beginning(request, reply, List.of());
         if (reader == null) {
             reads.complain("the cluster has an archive, and this node was started without --archive");
-            then.accept(UNAVAILABLE);
-        } else {
-            recall(reader, shard, request, waitUntilNanos, reply, then);
+            then.accept(withoutIt.orElse(UNAVAILABLE));
+            return;
         }
-    }
-
-    private void recall(
-            Reader from, int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
         String customer = Recalled.customerOf(request);
         // What the archive will return is unknown, so the most that it can is set aside.
         int mostBytes =
@@ -101,32 +107,47 @@ public final class Archive {
             then.accept(UNAVAILABLE);
             return;
         }
-        from.find(shard, reply.getLookup(), found -> {
+        reader.find(shard, reply.getLookup(), withoutIt.isEmpty(), found -> {
             budget.release(customer, mostBytes);
-            Reply whole = found.filter(copies -> rate.charge(
-                            customer,
-                            copies.stream().mapToInt(Copy::getSerializedSize).sum()))
-                    .map(copies -> Recalled.complete(request, reply, copies))
-                    .orElse(UNAVAILABLE);
-            if (whole.hasOrder()
-                    && whole.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
-                answerLate(customer, whole, waitUntilNanos, then);
+            List<Copy> copies = found.copies();
+            if (!rate.charge(
+                    customer, copies.stream().mapToInt(Copy::getSerializedSize).sum())) {
+                then.accept(UNAVAILABLE);
+                return;
+            }
+            Reply answer = found.whole()
+                    ? Recalled.complete(request, reply, copies)
+                    : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE);
+            if (answer.hasOrder()
+                    && answer.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
+                waits.hold(
+                        customer,
+                        answer.getSerializedSize(),
+                        waitUntilNanos,
+                        () -> then.accept(answer),
+                        () -> then.accept(UNAVAILABLE));
             } else {
-                then.accept(whole);
+                then.accept(answer);
             }
         });
     }
 
-    /** An archived order won't change, but a client that was told so at once would ask again at once, for ever. */
-    private void answerLate(String customer, Reply whole, long atNanos, Consumer<Reply> then) {
-        int bytes = whole.getSerializedSize();
-        if (!budget.tryHoldForLong(customer, bytes)) {
-            then.accept(UNAVAILABLE);
-            return;
-        }
-        loop.schedule(Duration.ofNanos(Math.max(0, atNanos - loop.nanoTime())), () -> {
-            budget.release(customer, bytes);
-            then.accept(whole);
-        });
+    /** Answers the reads that wait for an archived order to change, and lets no more wait. */
+    public void stopWaiting() {
+        waits.end();
+    }
+
+    /** On a writer's thread, since a folder that hangs must not keep the node from starting. */
+    private static void makePrivate(Loop loop, FolderVault folder, Errands writes) {
+        writes.run(
+                () -> {
+                    folder.makePrivate();
+                    return true;
+                },
+                done -> {
+                    if (done.isEmpty()) {
+                        loop.schedule(Duration.ofMinutes(1), () -> makePrivate(loop, folder, writes));
+                    }
+                });
     }
 }

@@ -182,7 +182,8 @@ final class Archivist {
                 return;
             }
             int to = Math.min(from + RELEASED_AT_ONCE, copies.size());
-            Copies.Builder shelved = Copies.newBuilder();
+            Copies.Builder shelved =
+                    Copies.newBuilder().setUsualAgeMillis(setup.age().toMillis());
             copies.subList(from, to)
                     .forEach(copy -> shelved.addCopies(copy.toBuilder().clearRow()));
             ask(Chore.newBuilder().setRelease(shelved), _ -> {

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import larkspur.archive.v1.Entry;
 import larkspur.archive.v1.Index;
 import larkspur.archive.v1.Place;
@@ -33,8 +34,17 @@ final class Finder {
         this.vault = vault;
     }
 
-    /** Blocks. Any thread may call it. */
-    List<Copy> find(int shard, Lookup lookup) throws IOException {
+    /**
+     * The first orders of a lookup, newest first.
+     *
+     * @param whole whether they are all that it asks for
+     */
+    record Found(List<Copy> copies, boolean whole) {
+        static final Found NOTHING_YET = new Found(List.of(), false);
+    }
+
+    /** Blocks. Any thread may call it. Once it has an order, it asks before each further block whether to stop. */
+    Found find(int shard, Lookup lookup, BooleanSupplier hurried) throws IOException {
         Shelf orders = Shelf.orders(vault, lookup.getArchive(), shard);
         Shelf indexes = Shelf.indexes(vault, lookup.getArchive(), shard);
         Map<Place, List<Entry>> blocks = new HashMap<>();
@@ -48,6 +58,9 @@ final class Finder {
                 Place place = entry.getPlace();
                 List<Entry> block = blocks.get(place);
                 if (block == null) {
+                    if (!found.isEmpty() && hurried.getAsBoolean()) {
+                        return new Found(found, false);
+                    }
                     block = orders.read(place.getFile(), place);
                     blocks.put(place, block);
                 }
@@ -58,11 +71,11 @@ final class Finder {
                         .orElseThrow(() -> new IOException(orders.pathOf(place.getFile()) + " lacks an order"));
                 found.add(Copy.newBuilder().setKey(key).setRow(order.getRow()).build());
                 if (!room.takes(found.getLast())) {
-                    return found;
+                    return new Found(found, true);
                 }
             }
         }
-        return found;
+        return new Found(found, true);
     }
 
     /** Whether the remembered blocks alone show that there are no such orders, as for most lists. It never blocks. */

@@ -56,7 +56,7 @@ public record FolderVault(Path root) implements Vault {
     }
 
     /** Closes each archive's top folder to other users. That covers its files, which may be too many to visit at a start. */
-    public void makePrivate() throws IOException {
+    void makePrivate() throws IOException {
         if (Files.isDirectory(root)) {
             for (String id : Labels.idsIn(this)) {
                 PrivateFiles.restrict(root.resolve(id));

@@ -2,16 +2,20 @@ package larkspur.archive;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import larkspur.intake.v1.Copy;
+import larkspur.archive.Finder.Found;
 import larkspur.intake.v1.Lookup;
 import larkspur.platform.Loop;
 
 /** Looks orders up for the loop. However slow the vault is, it answers in time and keeps few lookups waiting. */
 final class Reader {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    /** A client's try ends at 5 s, and the orders on the nodes must reach it before then. */
+    private static final Duration PATIENCE_WITH_ORDERS_IN_HAND = Duration.ofSeconds(3);
+    /** Then a list ends with what it has, which also frees its thread for other customers. */
+    private static final Duration HURRY_AFTER = Duration.ofSeconds(2);
+
     private static final int MOST_WAITING = 2048;
 
     private final Loop loop;
@@ -25,29 +29,37 @@ final class Reader {
         this.errands = errands;
     }
 
-    /** Calls back once, perhaps at once, with nothing if the archive can't say. */
-    void find(int shard, Lookup lookup, Consumer<Optional<List<Copy>>> then) {
+    /**
+     * Calls back once, perhaps at once, with as much as the archive could say.
+     *
+     * @param needed whether the caller has nothing to show without the archive, and so waits for as long as it may
+     */
+    void find(int shard, Lookup lookup, boolean needed, Consumer<Found> then) {
         if (finder.rulesOut(lookup)) {
-            then.accept(Optional.of(List.of()));
+            then.accept(new Found(List.of(), true));
             return;
         }
         if (waiting >= MOST_WAITING) {
             errands.complain(MOST_WAITING + " reads are waiting for it already");
-            then.accept(Optional.empty());
+            then.accept(Found.NOTHING_YET);
             return;
         }
         waiting++;
+        AtomicBoolean hurried = new AtomicBoolean();
         AtomicBoolean abandoned = new AtomicBoolean();
-        Loop.Timer deadline = loop.schedule(PATIENCE, () -> {
+        Loop.Timer hurry = loop.schedule(HURRY_AFTER, () -> hurried.set(true));
+        Duration patience = needed ? PATIENCE : PATIENCE_WITH_ORDERS_IN_HAND;
+        Loop.Timer deadline = loop.schedule(patience, () -> {
             abandoned.set(true);
-            errands.complain("no answer in " + PATIENCE.toSeconds() + " s");
-            then.accept(Optional.empty());
+            errands.complain("no answer in " + patience.toSeconds() + " s");
+            then.accept(Found.NOTHING_YET);
         });
-        errands.run(() -> abandoned.get() ? List.<Copy>of() : finder.find(shard, lookup), found -> {
+        errands.run(() -> abandoned.get() ? Found.NOTHING_YET : finder.find(shard, lookup, hurried::get), found -> {
             waiting--;
+            hurry.cancel();
             deadline.cancel();
             if (!abandoned.get()) {
-                then.accept(found);
+                then.accept(found.orElse(Found.NOTHING_YET));
             }
         });
     }

@@ -42,14 +42,14 @@ final class Restorer {
 
     /** One that can't be read now is passed over until the next round. */
     private void restore(int shard, Lookup wanted) {
-        reader.find(shard, wanted, found -> {
-            if (found.isEmpty() || found.get().isEmpty()) {
+        reader.find(shard, wanted, true, found -> {
+            if (found.copies().isEmpty()) {
                 visit(shard, wanted.getTo());
                 return;
             }
             Restore.Builder restore = Restore.newBuilder()
                     .setEdition(wanted.getEdition())
-                    .setCopy(found.get().getFirst());
+                    .setCopy(found.copies().getFirst());
             intakes.ask(shard, Chore.newBuilder().setRestore(restore), _ -> visit(shard, wanted.getTo()));
         });
     }

@@ -13,6 +13,8 @@ import larkspur.archive.v1.Place;
 /** One shard's files of one kind. Each is named by its own checksum, so no write can replace another. */
 record Shelf(Vault vault, String folder) {
     private static final int NAME_BYTES = 16;
+    /** A batch ends with the gathering that passes its size, and one gathering is far smaller. */
+    private static final int MOST_ORDERS_BYTES = 2 * Sizes.PRODUCTION.batchBytes();
 
     static Shelf orders(Vault vault, String archive, int shard) {
         return new Shelf(vault, archive + "/orders/" + shard);
@@ -39,12 +41,22 @@ record Shelf(Vault vault, String folder) {
     /** Fetches a whole file in one request. Its blocks are then read from memory. */
     Source fetch(Place lastBlock) throws IOException {
         String path = pathOf(lastBlock.getFile());
-        byte[] bytes = vault.read(path, 0, lastBlock.getOffset() + lastBlock.getLength());
-        if (!checksum(bytes).equals(lastBlock.getFile())) {
-            throw new IOException(path + " is damaged: its SHA-256 is not its name");
-        }
+        byte[] bytes = readIntact(lastBlock.getFile(), lastBlock.getOffset() + lastBlock.getLength());
         return block -> Blocks.decode(
                 path, Arrays.copyOfRange(bytes, block.getOffset(), block.getOffset() + block.getLength()));
+    }
+
+    /** For a file of orders, whose length no index tells. */
+    void requireIntact(ByteString file) throws IOException {
+        var _ = readIntact(file, MOST_ORDERS_BYTES);
+    }
+
+    private byte[] readIntact(ByteString file, int length) throws IOException {
+        byte[] bytes = vault.read(pathOf(file), 0, length);
+        if (!checksum(bytes).equals(file)) {
+            throw new IOException(pathOf(file) + " is damaged: its SHA-256 is not its name");
+        }
+        return bytes;
     }
 
     String pathOf(ByteString file) {

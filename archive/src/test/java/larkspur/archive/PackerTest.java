@@ -48,7 +48,7 @@ class PackerTest {
             ByteString prefix = OrderRef.prefixOf(anyCustomer());
             ByteString from = random.nextBoolean() ? prefix : prefix.concat(Bytes.of(~(long) random.nextInt(2000)));
             int limit = 1 + random.nextInt(101);
-            assertThat(finder.find(0, lookup(from, Bytes.after(prefix), limit)))
+            assertThat(find(finder, lookup(from, Bytes.after(prefix), limit)))
                     .isEqualTo(model.subMap(from, Bytes.after(prefix)).values().stream()
                             .limit(limit)
                             .toList());
@@ -56,7 +56,7 @@ class PackerTest {
         assertThat(slices).hasSizeBetween(10, model.size() / (SMALL.sliceKeys() / 4));
         for (Copy copy : model.values()) {
             vault.touched.clear();
-            assertThat(new Finder(vault).find(0, lookup(copy))).containsExactly(copy);
+            assertThat(find(new Finder(vault), lookup(copy))).containsExactly(copy);
             // Each index is about twice the next or more, and the largest has some 500 keys.
             assertThat(vault.touched).hasSizeLessThanOrEqualTo(1 + 10);
         }
@@ -69,7 +69,7 @@ class PackerTest {
             pack(20);
             for (Copy copy : model.values()) {
                 assertThat(finder.rulesOut(lookup(copy))).isFalse();
-                assertThat(finder.find(0, lookup(copy))).containsExactly(copy);
+                assertThat(find(finder, lookup(copy))).containsExactly(copy);
                 assertThat(finder.rulesOut(lookup(copy))).isFalse();
             }
         }
@@ -119,11 +119,17 @@ class PackerTest {
                 .hasMessage("f is in archive format 2, and this release reads only 1");
     }
 
+    private static List<Copy> find(Finder finder, Lookup lookup) throws IOException {
+        Finder.Found found = finder.find(0, lookup, () -> false);
+        assertThat(found.whole()).isTrue();
+        return found.copies();
+    }
+
     private boolean readsAll() {
         Finder finder = new Finder(vault);
         try {
             for (Copy copy : model.values()) {
-                assertThat(finder.find(0, lookup(copy))).containsExactly(copy);
+                assertThat(find(finder, lookup(copy))).containsExactly(copy);
             }
             return true;
         } catch (IOException _) {

@@ -1,11 +1,8 @@
 package larkspur.cli;
 
 import java.net.URI;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import larkspur.platform.Buckets;
 import larkspur.transport.Trust;
 
 /** Asks a starting cluster how far it has come, without placing an order. */
@@ -13,16 +10,11 @@ final class Readiness {
     private final ClusterPlan plan;
     private final Api api;
     private final Trust trust;
-    private final Map<Integer, String> customerOfUnheardShard = new HashMap<>();
 
     Readiness(ClusterPlan plan, String operatorKey, Trust trust) {
         this.trust = trust;
         this.plan = plan;
         api = new Api(plan.nodeUrls(), operatorKey, trust);
-        for (int n = 0; customerOfUnheardShard.size() < plan.shards(); n++) {
-            String customer = "readiness-" + n;
-            customerOfUnheardShard.putIfAbsent(Buckets.shardOf(Buckets.of(customer), plan.shards()), customer);
-        }
     }
 
     /** Only a node of this cluster takes its key; another program on that port doesn't count. */
@@ -30,7 +22,7 @@ final class Readiness {
         return api.succeeds(node.resolve("/v1/topology"), answer -> answer.has("nodes"));
     }
 
-    /** A read is linearizable, so a shard that answers one has a leader and a majority. */
+    /** A shard that tells its backlog has a leader and a majority. Unlike a list of orders, that needs no archive. */
     Optional<String> obstacleToOrders() {
         for (URI simulator : List.of(plan.paymentUrl(), plan.warehouseUrl())) {
             if (!Api.isOk(simulator.resolve("/sim/stats"), trust)) {
@@ -42,16 +34,13 @@ final class Readiness {
                 return Optional.of("the node at " + node + " does not answer");
             }
         }
-        for (int shard : List.copyOf(customerOfUnheardShard.keySet())) {
-            URI list = plan.nodeUrls()
-                    .get(shard % plan.members().size())
-                    .resolve("/v1/customers/" + customerOfUnheardShard.get(shard) + "/orders?limit=1");
-            if (!api.succeeds(list, answer -> answer.has("orders"))) {
-                return Optional.of("shard " + shard + " has no leader");
-            }
-            customerOfUnheardShard.remove(shard);
-        }
-        return Optional.empty();
+        URI node = plan.nodeUrls().getFirst();
+        return api.peek(node.resolve("/v1/cluster"))
+                .map(cluster -> cluster.at("/backlog/unanswered_shards")
+                        .valueStream()
+                        .findFirst()
+                        .map(shard -> "shard " + shard + " has no leader"))
+                .orElseGet(() -> Optional.of("the node at " + node + " does not answer"));
     }
 
     Optional<String> nodeCatchingUp() {

@@ -95,9 +95,10 @@ class StartingIT {
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
             await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/healthz")));
+            await().atMost(Run.PATIENCE)
+                    .until(() -> openToOthers(archive).stream().noneMatch(path -> archive.equals(path.getParent())));
             byHand.destroyForcibly().waitFor();
             assertThat(openToOthers(data(cluster, 0))).isEmpty();
-            assertThat(openToOthers(archive)).noneMatch(path -> archive.equals(path.getParent()));
 
             cluster.run("up").succeeded();
             cluster.run("down").succeeded();

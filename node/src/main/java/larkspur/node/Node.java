@@ -41,6 +41,7 @@ public record Node(
     public void leave(Runnable done) {
         stores.handOver(() -> {
             requests.stopWaiting();
+            archive.stopWaiting();
             done.run();
         });
     }

@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import larkspur.archive.Archive;
-import larkspur.archive.FolderVault;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
@@ -98,9 +97,6 @@ public final class NodeCommand implements Callable<Integer> {
         Feed.Setup feed = checked(feedOptions::setup);
         OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
         DataFolder.makePrivate(dataDir);
-        if (archive.isPresent() && archive.get().vault() instanceof FolderVault folder) {
-            folder.makePrivate();
-        }
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings.profile()));

@@ -22,12 +22,16 @@ import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.intake.v1.Restore;
 import larkspur.intake.v1.Shelve;
 import larkspur.rules.Bytes;
 import larkspur.rules.Cell;
 import larkspur.rules.Message;
 import larkspur.rules.Table;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a client's idempotency key lasts. */
 class ClientKeysTest {
@@ -66,11 +70,70 @@ class ClientKeysTest {
     }
 
     @Test
+    void anOrderThatLeavesEarlyKeepsItsKeyForAsLongAsAnyOther() {
+        passMillis(1);
+        Order order = finish("key");
+        archive(order, RulesBench.KEY_WINDOW.multipliedBy(7));
+        for (int window = 0; window < 7; window++) {
+            passWindows(1);
+            assertLeadsToArchive("key", order);
+            assertThat(rowsOf('f')).isOne();
+        }
+        passMillis(RulesBench.KEY_WINDOW.toMillis() - 1);
+        assertLeadsToArchive("key", order);
+
+        passWindows(1);
+        assertThat(rowsOf('k') + rowsOf('f')).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "1, true", "1, false"})
+    void anOrderThatComesBackTakesItsKeyBack(int windowsAway, boolean hinted) {
+        Order order = finish("key");
+        Copy.Builder copy = archive(order).toBuilder();
+        if (!hinted) {
+            OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+            copy.setRow(row.toBuilder().clearKeyDigest().build().toByteString());
+        }
+        passWindows(windowsAway);
+        bench.stock.publish(new Message(
+                bench.stock.subject(keyOf(order)),
+                0,
+                false,
+                new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
+        bench.deliverAll();
+        assertThat(chore(Chore.newBuilder()
+                                .setRestore(Restore.newBuilder().setEdition(1).setCopy(copy)))
+                        .getDone())
+                .isTrue();
+        passWindows(3);
+
+        assertThat(bench.place("key").getId()).isEqualTo(order.getId());
+        assertThat(ORDERS.get(bench.intake, keyOf(order)).getKeyDigest().size()).isEqualTo(14);
+        assertThat(rowsOf('f')).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A key is forgotten a window after its order was archived",
+            withExceptions = AssertionError.class)
+    void aKeyLastsForAsLongAsItsOrderCanBeRead() {
+        Order order = finish("key");
+        archive(order);
+        passWindows(3);
+
+        assertLeadsToArchive("key", order);
+    }
+
+    @Test
     void anOrderThatIsArchivedAgainLeavesANewerOrderItsKey() {
         Order first = finish("key");
         OrderRow withDigest = ORDERS.get(bench.intake, keyOf(first));
         OrderRow copy = Bytes.decode(OrderRow.parser(), archive(first).getRow());
-        assertThat(copy).isEqualTo(withDigest.toBuilder().clearKeyDigest().build());
+        assertThat(copy)
+                .isEqualTo(withDigest.toBuilder()
+                        .setKeyDigest(withDigest.getKeyDigest().substring(0, 3))
+                        .build());
         passWindows(2);
         Order second = finish("key");
 
@@ -168,12 +231,18 @@ class ClientKeysTest {
     }
 
     private Copy archive(Order order) {
+        return archive(order, Duration.ZERO);
+    }
+
+    private Copy archive(Order order, Duration usualAge) {
         Gathered gathered = chore(
                         Chore.newBuilder().setGather(Gather.newBuilder().setFrom(keyOf(order))))
                 .getGathered();
         chore(Chore.newBuilder()
                 .setShelve(Shelve.newBuilder().setEdition(gathered.getEdition()).setNewestStamp(Long.MAX_VALUE)));
-        chore(Chore.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
+        chore(Chore.newBuilder()
+                .setRelease(
+                        Copies.newBuilder().addCopies(gathered.getCopies(0)).setUsualAgeMillis(usualAge.toMillis())));
         assertThat(ORDERS.get(bench.intake, keyOf(order))).isNull();
         return gathered.getCopies(0);
     }

@@ -23,6 +23,8 @@ final class Vaults {
 
     enum Trouble {
         DOWN,
+        /** A read takes so long that a list is hurried. */
+        SLOW,
         /** The node sees an empty folder of its own. */
         UNMOUNTED,
         /** Some writes that it acknowledges are dropped or damaged. */
@@ -36,6 +38,7 @@ final class Vaults {
     private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
     private final Map<Integer, Trouble> troubles = new HashMap<>();
     private Optional<Duration> age;
+    private boolean stalls = true;
 
     /** A plan without faults of the archive has none. */
     Vaults(Plan plan, Plant plant, Story story, Dice dice) {
@@ -50,6 +53,11 @@ final class Vaults {
     /** For nodes that start from now on. */
     void archiveAfter(Optional<Duration> newAge) {
         age = newAge;
+    }
+
+    /** For a script that counts rows at set times, which a run of stalled writes would miss by chance. */
+    void neverStall() {
+        stalls = false;
     }
 
     boolean isInUse() {
@@ -70,8 +78,10 @@ final class Vaults {
 
     /** Work on the vault takes long enough for a leader to be deposed meanwhile. */
     Optional<Archive.Setup> setup(int node, Loop loop) {
-        Executor slowly = task -> loop.schedule(dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50), task);
-        Executor soon = task -> loop.schedule(dice.millis(0.1, 200), task);
+        Executor slowly =
+                task -> loop.schedule(stalls && dice.chance(0.1) ? dice.millis(50, 3000) : dice.millis(1, 50), task);
+        Executor soon = task -> loop.schedule(
+                troubles.get(node) == Trouble.SLOW ? dice.millis(2100, 2500) : dice.millis(0.1, 200), task);
         return age.map(after -> new Archive.Setup(plant.vault(new View(node)), after, TINY, slowly, soon));
     }
 

@@ -16,12 +16,19 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import larkspur.api.Cluster;
 import larkspur.archive.Vault;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Request;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.SeenOrder;
+import larkspur.node.Node;
+import larkspur.platform.Buckets;
 import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
 class ArchiveTest {
@@ -98,6 +105,108 @@ class ArchiveTest {
             assertThat(ordersOnNodes(shop)).isEqualTo(5);
             shop.world.plan.founders().forEach(shop.world.vaults::end);
             awaitOrdersOnNodes(shop, 0);
+        });
+    }
+
+    @Test
+    void whileItIsDownAListShowsNewOrdersAndOnlyItsNextPageIsUnavailable() {
+        withArchivedOrder((shop, old) -> {
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            List<Exchange> recent = placeOrders(shop, 3);
+            shop.awaitRest();
+
+            Exchange first = answer(shop, page(""));
+            assertThat(first.getOrdersList()).isEqualTo(shop.read(recent).reversed());
+            assertThat(answer(shop, page(first.getNextCursor())).getProblem()).isEqualTo("unavailable");
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            assertThat(shop.ask(page(first.getNextCursor())).getOrdersList()).isEqualTo(shop.read(List.of(old)));
+        });
+    }
+
+    @Test
+    void whileItIsDownNoPageSkipsAnArchivedOrderToShowAnOlderOneOnTheNodes() {
+        Shop.run(shop -> {
+            archiveAfter(shop, Optional.of(AGE));
+            shop.fail("refuse book");
+            placeOrders(shop, 1);
+            shop.idle(30);
+            shop.heal();
+            placeOrders(shop, 1);
+            awaitOrdersOnNodes(shop, 1);
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+
+            assertThat(answer(shop, page("")).getProblem()).isEqualTo("unavailable");
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+        });
+    }
+
+    @Test
+    void aLongListFromASlowArchiveComesInShorterPages() {
+        Shop.run(shop -> {
+            List<Exchange> placed = placeOrders(shop, 8);
+            shop.awaitRest();
+            List<SeenOrder> before = shop.read(placed);
+            archiveAfter(shop, Optional.of(AGE));
+            awaitOrdersOnNodes(shop, 0);
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.SLOW));
+
+            Exchange page = shop.ask(page(""));
+            assertThat(page.getOrdersCount()).isLessThan(before.size());
+            List<SeenOrder> listed = new ArrayList<>(page.getOrdersList());
+            while (!page.getNextCursor().isEmpty()) {
+                page = shop.ask(page(page.getNextCursor()));
+                listed.addAll(page.getOrdersList());
+            }
+            assertThat(listed).isEqualTo(before.reversed());
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/orders/, true", "/orders/, false", "/index/, true", "/index/, false"})
+    void aLostOrDamagedFileIsNoticedWithNoReadUntilItIsPutBack(String kind, boolean lost) {
+        withArchivedOrder((shop, _) -> {
+            shop.idle(20);
+            assertThat(failedReads(shop)).isZero();
+            Map<String, byte[]> files = shop.world.vaults.files();
+            Map<String, byte[]> all = Map.copyOf(files);
+            files.replaceAll((name, bytes) -> name.contains(kind) ? new byte[bytes.length] : bytes);
+            files.keySet().removeIf(name -> lost && name.contains(kind));
+
+            for (int minute = 0; minute < 2; minute++) {
+                long before = failedReads(shop);
+                shop.idle(60);
+                assertThat(failedReads(shop)).isGreaterThan(before);
+            }
+            files.putAll(all);
+            long whenMended = failedReads(shop);
+            shop.idle(60);
+            assertThat(failedReads(shop)).isEqualTo(whenMended);
+        });
+    }
+
+    @Test
+    void aNodeThatLeavesAnswersAWaitOnAnArchivedOrder() {
+        withArchivedOrder((shop, old) -> {
+            SeenOrder order = shop.read(old.getOrders(0));
+            ReadOrder.Builder read = ReadOrder.newBuilder().setAfterVersion(order.getVersion());
+            read.getOrderBuilder().setCustomer(REGULAR).setId(order.getId());
+            List<Cluster.Outcome> answers = new ArrayList<>();
+            Node node = shop.world.fleet.node(0);
+            node.cluster()
+                    .ask(
+                            Buckets.shardOf(Buckets.of(REGULAR), shop.world.plan.shards()),
+                            Request.newBuilder().setRead(read).build(),
+                            Duration.ofSeconds(60),
+                            answers::add);
+            shop.idle(5);
+            assertThat(answers).isEmpty();
+
+            node.leave(() -> {});
+            shop.idle(5);
+            assertThat(answers).singleElement().asString().contains(order.getId());
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
         });
     }
 
@@ -248,12 +357,28 @@ class ArchiveTest {
     }
 
     private static void assertUnavailable(Shop shop, Exchange placed) {
-        Exchange.Builder list = Exchange.newBuilder()
-                .setCustomer(REGULAR)
-                .setList(ListPage.newBuilder().setLimit(100));
-        assertThat(List.of(Clients.reading(placed.getOrders(0)), again(placed), list))
+        assertThat(List.of(Clients.reading(placed.getOrders(0)), again(placed)))
                 .extracting(request -> answer(shop, request).getProblem())
                 .containsOnly("unavailable");
+        Exchange list = answer(shop, page(""));
+        if (list.getHttpStatus() == 200) {
+            assertThat(list.getNextCursor()).isNotEmpty();
+            list = answer(shop, page(list.getNextCursor()));
+        }
+        assertThat(list.getProblem()).isEqualTo("unavailable");
+    }
+
+    private static Exchange.Builder page(String cursor) {
+        return Exchange.newBuilder()
+                .setCustomer(REGULAR)
+                .setList(ListPage.newBuilder().setLimit(100).setCursor(cursor));
+    }
+
+    private static long failedReads(Shop shop) {
+        return shop.world.plan.founders().stream()
+                .mapToLong(
+                        node -> shop.world.fleet.node(node).archive().status().failedReads())
+                .sum();
     }
 
     private static byte[] decompress(byte[] file) {

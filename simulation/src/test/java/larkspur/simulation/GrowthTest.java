@@ -51,6 +51,7 @@ class GrowthTest {
     @Test
     void withAnArchiveKeysFollowTheirOrdersAWindowLater() {
         Shop.run(shop -> {
+            shop.world.vaults.neverStall();
             shop.world.vaults.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
             Exchange oldest = start(shop);
             Map<Character, Integer> early = rowsAtRest(shop);

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.orders.ArchiveLookups;
 import larkspur.intake.orders.ClientKeys;
 import larkspur.intake.orders.OrderKeys;
 import larkspur.intake.orders.StoredOrder;
@@ -52,6 +53,10 @@ public final class Chores {
                         LateNews.firstWanted(tx, chore.getFindWanted()).ifPresent(reply::setLookup);
                         yield result.setDone(true);
                     }
+                    case FIND_SLICE -> {
+                        ArchiveLookups.sliceWith(tx, chore.getFindSlice()).ifPresent(reply::setLookup);
+                        yield result.setDone(true);
+                    }
                     case RESTORE -> result.setDone(LateNews.restore(tx, chore.getRestore()));
                     case KIND_NOT_SET -> throw new IllegalArgumentException("a chore that this version doesn't know");
                 });
@@ -79,8 +84,10 @@ public final class Chores {
                 return false;
             }
             if (StoredOrder.isDueForArchive(key, row, dueMillis)) {
-                // The archive learns nothing of idempotency keys.
-                ByteString copy = row.toBuilder().clearKeyDigest().build().toByteString();
+                ByteString copy = row.toBuilder()
+                        .setKeyDigest(ClientKeys.hintOf(row.getKeyDigest()))
+                        .build()
+                        .toByteString();
                 gathered.addCopies(Copy.newBuilder().setKey(key).setRow(copy).setVersion(row.getVersion()));
                 work.bytes += row.getSerializedSize();
             }
@@ -96,7 +103,7 @@ public final class Chores {
             boolean inSlot = tx.getIfInSlot(StoredOrder.layout(), tx.subject(copy.getKey())) != null;
             if (row != null && row.getVersion() == copy.getVersion() && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
-                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
+                ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
             }
         }
     }

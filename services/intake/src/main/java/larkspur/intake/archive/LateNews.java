@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.ArchiveLookups;
+import larkspur.intake.orders.ClientKeys;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.LateEvents;
@@ -55,7 +56,10 @@ public final class LateNews {
             return false;
         }
         Tables.LATE_EVENTS.delete(tx, copy.getKey());
-        Tables.ORDERS.put(tx, copy.getKey(), Bytes.decode(OrderRow.parser(), copy.getRow()));
+        OrderRow row = Bytes.decode(OrderRow.parser(), copy.getRow());
+        ByteString digest = ClientKeys.recall(tx, new OrderRef(copy.getKey()), row.getKeyDigest());
+        Tables.ORDERS.put(
+                tx, copy.getKey(), row.toBuilder().setKeyDigest(digest).build());
         late.getEventsList().forEach(event -> tx.redeliver(Bytes.decode(Envelope.parser(), event)));
         return true;
     }

@@ -2,13 +2,14 @@ package larkspur.intake.archive;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import larkspur.events.OrderRef;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.Copy;
-import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderPage;
 import larkspur.intake.v1.Refusal;
@@ -25,10 +26,37 @@ public final class Recalled {
         return request.hasPlace() ? request.getPlace().getCustomer() : Storefront.readerOf(request);
     }
 
-    /** Takes what the archive holds for the reply's lookup. */
+    /**
+     * The start of a list, as far as it is certain from the archive's first orders for the lookup, which may be none. No order is
+     * left out of it, and its cursor leads to the rest. It is empty if it would have no order.
+     */
+    public static Optional<Reply> beginning(Request request, Reply reply, List<Copy> first) {
+        if (!request.hasList()) {
+            return Optional.empty();
+        }
+        long oldestStamp = first.isEmpty()
+                ? reply.getLookup().getNewestStamp() + 1
+                : new OrderRef(first.getLast().getKey()).stamp();
+        List<Order> certain = merged(reply.getOrders(), first).entrySet().stream()
+                .takeWhile(order -> new OrderRef(order.getKey()).stamp() >= oldestStamp)
+                .map(Map.Entry::getValue)
+                .toList();
+        if (certain.isEmpty()) {
+            return Optional.empty();
+        }
+        Reply.Builder page = Storefront.page(request.getList(), certain);
+        page.getOrdersBuilder()
+                .setNextCursor(page.getOrders().getOrdersList().getLast().getId());
+        return Optional.of(page.build());
+    }
+
+    /** Takes all that the archive holds for the reply's lookup. */
     public static Reply complete(Request request, Reply reply, List<Copy> found) {
         if (request.hasList()) {
-            return page(request.getList(), reply.getOrders(), found).build();
+            return Storefront.page(
+                            request.getList(),
+                            List.copyOf(merged(reply.getOrders(), found).values()))
+                    .build();
         }
         if (found.isEmpty()) {
             // A key's order exists, so its absence is the archive's fault.
@@ -49,7 +77,7 @@ public final class Recalled {
         return whole.build();
     }
 
-    private static Reply.Builder page(ListOrders request, OrderPage onNodes, List<Copy> found) {
+    private static SortedMap<ByteString, Order> merged(OrderPage onNodes, List<Copy> found) {
         SortedMap<ByteString, Order> orders = new TreeMap<>(Bytes::compare);
         found.forEach(copy -> orders.put(copy.getKey(), StoredOrder.view(copy)));
         // Second, since an order that is on the nodes is at least as new as its copy.
@@ -60,6 +88,6 @@ public final class Recalled {
                             .key(),
                     order);
         }
-        return Storefront.page(request, List.copyOf(orders.values()));
+        return orders;
     }
 }

@@ -34,11 +34,16 @@ public final class ArchiveLookups {
                 : Optional.empty();
     }
 
+    public static Optional<Lookup> sliceWith(Transaction tx, ByteString key) {
+        return reach(tx, Long.MIN_VALUE) ? Optional.of(lookup(tx, key, Bytes.next(key), 1)) : Optional.empty();
+    }
+
     static Lookup lookup(Transaction tx, ByteString from, ByteString to, int limit) {
         Catalog catalog = Tables.CATALOG.get(tx);
         return Lookup.newBuilder()
                 .setArchive(catalog.getArchive())
                 .setEdition(catalog.getEdition())
+                .setNewestStamp(catalog.getNewestStamp())
                 .setFrom(from)
                 .setTo(to)
                 .setLimit(limit)

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientKeys {
     private static final int DIGEST_BYTES = 14;
+    /** Enough to find a key among those of its bucket, and too little to tell what it was. */
+    private static final int HINT_BYTES = 3;
     /** Finding one costs more than using it. */
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(ClientKeys::sha256);
 
@@ -57,6 +59,7 @@ public final class ClientKeys {
                 KeyRow.newBuilder()
                         .setStamp(stamp)
                         .setTokenDigest(key.tokenDigest())
+                        .setAcceptedElapsedMillis(tx.elapsedMillis())
                         .build());
     }
 
@@ -69,30 +72,56 @@ public final class ClientKeys {
         return order.substring(0, Short.BYTES).concat(digest);
     }
 
+    /** What the archive keeps of a digest. */
+    public static ByteString hintOf(ByteString digest) {
+        return digest.substring(0, Math.min(HINT_BYTES, digest.size()));
+    }
+
     /**
-     * Starts the window of the key of an order that is leaving the nodes. An order that came back from the archive has no key here
-     * any more, and the same key may belong to a newer order by now.
+     * Files the key of an order that is leaving the nodes. Its window starts once the order is of the usual age, so that neither a
+     * filling disk nor a clock that is ahead shortens it. The key may belong to a newer order by now, if this one came back late.
      */
-    public static void retire(Transaction tx, OrderRef order, ByteString digest) {
+    public static void retire(Transaction tx, OrderRef order, ByteString digest, long usualAgeMillis) {
         ByteString name = nameOf(order.key(), digest);
         KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
         if (row != null && row.getStamp() == order.stamp()) {
             Tables.CLIENT_KEYS.delete(tx, name);
-            KeyEpochs.add(tx, name, row);
+            long accepted = row.getAcceptedElapsedMillis() == 0 ? tx.elapsedMillis() : row.getAcceptedElapsedMillis();
+            KeyEpochs.add(
+                    tx,
+                    name,
+                    row.toBuilder()
+                            .setDueElapsedMillis(accepted + usualAgeMillis)
+                            .build());
         }
     }
 
-    /** Takes a key back from the current epoch, since its order is on the nodes. */
+    /** Takes back the key of an order that is returning from the archive. Returns its digest, or nothing if it has expired. */
+    public static ByteString recall(Transaction tx, OrderRef order, ByteString hint) {
+        ByteString name = KeyEpochs.nameOf(tx, nameOf(order.key(), hint), order.stamp());
+        return name != null && keepAgain(tx, name) ? digestOf(name) : ByteString.EMPTY;
+    }
+
+    /** Takes a key back from its epoch, since its order is on the nodes. */
     static void reinstate(Transaction tx, OrderRef order, OrderRow stored, ByteString name) {
-        KeyRow row = KeyEpochs.take(tx, name);
-        if (row != null) {
-            Tables.CLIENT_KEYS.put(tx, name, row.toBuilder().clearMayExpire().build());
+        if (keepAgain(tx, name)) {
             // The version stays, since neither a reader nor the archive sees the digest.
             Subject subject = tx.subject(order.key());
             OrderState state = OrderLayout.latest(tx, subject, stored);
             state.keyDigest = digestOf(name);
             tx.set(OrderLayout.ORDERS, subject, state);
         }
+    }
+
+    private static boolean keepAgain(Transaction tx, ByteString name) {
+        KeyRow row = KeyEpochs.take(tx, name);
+        if (row != null) {
+            Tables.CLIENT_KEYS.put(
+                    tx,
+                    name,
+                    row.toBuilder().clearMayExpire().clearDueElapsedMillis().build());
+        }
+        return row != null;
     }
 
     private static MessageDigest sha256() {

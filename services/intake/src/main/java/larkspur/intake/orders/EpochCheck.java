@@ -15,10 +15,11 @@ import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
 
 /**
- * Makes sure, before an epoch is dropped, that it holds no key whose order is still on the nodes. Release 0.1.0 put a key there as
+ * Makes sure, before an epoch is dropped, that it holds no key whose order left early and is not yet due, and none whose order is
+ * still on the nodes. Release 0.1.0 put a key there as
  * soon as its order was final, and an epoch does not say which release filled it, so every epoch is read.
  *
- * <p>Such a key has its order's stamp but not its customer. So the check first lists these keys by stamp and carries them into the
+ * <p>A key of the second kind has its order's stamp but not its customer. So the check first lists these keys by stamp and carries them into the
  * current epoch. If there were any, it then reads the shard's orders, and gives each the key that is listed for it.
  */
 final class EpochCheck {
@@ -46,8 +47,10 @@ final class EpochCheck {
                         tx,
                         bucketAndStamp(key.getKey(), key.getValue().getStamp()),
                         SoughtKey.newBuilder().setRow(key.getKey()).build());
-                KeyEpochs.add(tx, key.getKey(), key.getValue());
+                KeyEpochs.carry(tx, key.getKey(), key.getValue());
                 epoch.setSeeking(true);
+            } else if (key.getValue().getDueElapsedMillis() > epoch.getBeganElapsedMillis()) {
+                KeyEpochs.carry(tx, key.getKey(), key.getValue());
             }
         }
         if (keys.size() == ROWS_A_STEP) {

@@ -2,6 +2,7 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.BiPredicate;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyEpoch;
@@ -12,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The idempotency keys of archived orders. A key joins the current epoch, and a whole epoch is dropped at once, so a key lasts
- * between one and two windows more. Epochs follow the store's elapsed time, which a stepped clock can't hurry.
+ * between one and two windows more. The key of an order that left early is carried from epoch to epoch until the order is due. Epochs follow the store's elapsed time, which a stepped clock can't hurry.
  */
 public final class KeyEpochs {
+    /** Bounds one transaction's work. Only an order that was archived before 0.3.0, with no hint of its key, needs a long search. */
+    private static final int MOST_SEARCHED = 65_536;
 
     private KeyEpochs() {}
 
@@ -30,12 +33,38 @@ public final class KeyEpochs {
                 tx, current(tx).concat(name), row.toBuilder().setMayExpire(true).build());
     }
 
-    /** Removes a key from the current epoch, and returns it if it was there. */
+    /** Removes a key, and returns it if it was there. */
     static @Nullable KeyRow take(Transaction tx, ByteString name) {
-        ByteString key = current(tx).concat(name);
-        KeyRow row = Tables.EXPIRING_KEYS.get(tx, key);
-        Tables.EXPIRING_KEYS.delete(tx, key);
+        KeyRow row = find(tx, name);
+        Tables.EXPIRING_KEYS.delete(tx, current(tx).concat(name));
+        Tables.EXPIRING_KEYS.delete(tx, previous(tx).concat(name));
         return row;
+    }
+
+    /** Moves a key from the epoch that is dropped next into the current one. */
+    static void carry(Transaction tx, ByteString name, KeyRow row) {
+        Tables.EXPIRING_KEYS.delete(tx, previous(tx).concat(name));
+        add(tx, name, row);
+    }
+
+    /** Of the key with this stamp, among those whose names begin like this. */
+    static @Nullable ByteString nameOf(Transaction tx, ByteString start, long stamp) {
+        var search = new Object() {
+            @Nullable
+            ByteString name;
+
+            int rows;
+        };
+        for (ByteString epoch : List.of(current(tx), previous(tx))) {
+            ByteString prefix = epoch.concat(start);
+            Tables.EXPIRING_KEYS.scan(tx, prefix, prefix, (key, row) -> {
+                if (row.getStamp() == stamp) {
+                    search.name = key.substring(epoch.size());
+                }
+                return search.name == null && ++search.rows < MOST_SEARCHED;
+            });
+        }
+        return search.name;
     }
 
     /** Visits the keys of the epoch that is dropped next, by name, until the visitor returns false. */

@@ -1,0 +1,161 @@
+package larkspur.archive;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import larkspur.archive.v1.Entry;
+import larkspur.archive.v1.Index;
+import larkspur.archive.v1.Run;
+import larkspur.intake.orders.OrderKeys;
+import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Slice;
+import larkspur.platform.Buckets;
+import larkspur.platform.Loop;
+import larkspur.rules.Bytes;
+
+/**
+ * Reads the files of the shards that this node leads, one at a time and for ever, so that a loss shows while a backup still has the
+ * file. It stores nothing, and begins each shard at a random place, so a node that restarts often still reaches all of it.
+ */
+final class Scrubber {
+    private static final Duration REST = Duration.ofSeconds(1);
+
+    /** A file that failed is read again this often, which keeps the alarm on until it is mended. */
+    private static final Duration RECHECK = Duration.ofSeconds(30);
+
+    private static final int MOST_SUSPECTS = 64;
+
+    /** Reads one file, and returns the checks of the files that it names. */
+    private sealed interface Check {
+        List<Check> run() throws IOException;
+    }
+
+    private record OrdersCheck(Shelf orders, ByteString file) implements Check {
+        @Override
+        public List<Check> run() throws IOException {
+            orders.requireIntact(file);
+            return List.of();
+        }
+    }
+
+    private record IndexCheck(Shelf indexes, Shelf orders, Slice slice, Run index) implements Check {
+        @Override
+        public List<Check> run() throws IOException {
+            Shelf.Source file = indexes.fetch(index.getRoot());
+            List<Walk> walk =
+                    List.of(new Walk(file.read(index.getRoot()), file, slice.getFrom(), slice.getTo(), _ -> false));
+            Set<Check> named = new LinkedHashSet<>();
+            for (Entry entry = Walk.next(walk); entry != null; entry = Walk.next(walk)) {
+                named.add(new OrdersCheck(orders, entry.getPlace().getFile()));
+            }
+            return List.copyOf(named);
+        }
+    }
+
+    private final Loop loop;
+    private final RandomGenerator random;
+    private final Intakes intakes;
+    private final Vault vault;
+    private final Labels labels;
+    private final Errands errands;
+    private final Deque<Check> due = new ArrayDeque<>();
+    private final Set<Check> suspects = new LinkedHashSet<>();
+    private final Map<Integer, ByteString> nextKeys = new HashMap<>();
+    private int lastShard;
+    private long recheckedNanos;
+
+    Scrubber(Loop loop, RandomGenerator random, Intakes intakes, Vault vault, Labels labels, Errands errands) {
+        this.loop = loop;
+        this.random = random;
+        this.intakes = intakes;
+        this.vault = vault;
+        this.labels = labels;
+        this.errands = errands;
+    }
+
+    void rest() {
+        loop.schedule(REST, this::step);
+    }
+
+    private void step() {
+        if (labels.usable().isEmpty()) {
+            // With the whole archive away, which has its own complaint, every file would seem lost.
+            rest();
+        } else if (!suspects.isEmpty() && loop.nanoTime() - recheckedNanos >= RECHECK.toNanos()) {
+            recheckedNanos = loop.nanoTime();
+            recheck(new ArrayDeque<>(suspects));
+        } else if (due.isEmpty()) {
+            takeNextSlice();
+        } else {
+            run(due.removeFirst(), _ -> rest());
+        }
+    }
+
+    /** One that still fails is enough for the alarm, and the others get their turn next time. */
+    private void recheck(Deque<Check> left) {
+        if (left.isEmpty()) {
+            rest();
+            return;
+        }
+        run(left.removeFirst(), passed -> {
+            if (passed) {
+                recheck(left);
+            } else {
+                rest();
+            }
+        });
+    }
+
+    private void run(Check check, Consumer<Boolean> then) {
+        errands.run(check::run, named -> {
+            suspects.remove(check);
+            if (named.isPresent()) {
+                due.addAll(named.get());
+            } else if (suspects.size() < MOST_SUSPECTS) {
+                suspects.add(check);
+            }
+            then.accept(named.isPresent());
+        });
+    }
+
+    private void takeNextSlice() {
+        for (int tried = 0; tried < intakes.shards(); tried++) {
+            lastShard = (lastShard + 1) % intakes.shards();
+            int shard = lastShard;
+            if (intakes.leads(shard)) {
+                ByteString key = nextKeys.computeIfAbsent(shard, this::anyKeyOf);
+                intakes.ask(shard, Chore.newBuilder().setFindSlice(key), reply -> {
+                    reply.filter(Reply::hasLookup).ifPresent(found -> take(shard, found.getLookup()));
+                    rest();
+                });
+                return;
+            }
+        }
+        rest();
+    }
+
+    private ByteString anyKeyOf(int shard) {
+        return OrderKeys.startOf(((long) shard * Buckets.COUNT + random.nextInt(Buckets.COUNT)) / intakes.shards());
+    }
+
+    private void take(int shard, Lookup lookup) {
+        Slice slice = lookup.getSlices(0);
+        nextKeys.put(shard, slice.getTo().equals(OrderKeys.END) ? ByteString.EMPTY : slice.getTo());
+        Shelf indexes = Shelf.indexes(vault, lookup.getArchive(), shard);
+        Shelf orders = Shelf.orders(vault, lookup.getArchive(), shard);
+        for (Run index : Bytes.decode(Index.parser(), slice.getIndex()).getRunsList()) {
+            due.add(new IndexCheck(indexes, orders, slice, index));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.archive.Archive;
+import larkspur.archive.FolderVault;
+import larkspur.archive.Intakes;
+import larkspur.archive.Sizes;
+import larkspur.intake.v1.Chore;
+import larkspur.intake.v1.Reply;
+import larkspur.platform.MemoryBudget;
+import larkspur.testkit.Simulation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveStartTest {
+    /** A mount may hang for good, so only the archive's own threads may touch it. */
+    @Test
+    void anOldFolderIsClosedToOtherUsersOnAWritersThread(@TempDir Path root) throws IOException {
+        Path old = Files.createDirectory(root.resolve("0123456789abcdef"));
+        Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rwxr-xr-x"));
+        Simulation simulation = new Simulation(1);
+        List<Runnable> writes = new ArrayList<>();
+        var setup =
+                new Archive.Setup(new FolderVault(root), Duration.ofDays(1), Sizes.PRODUCTION, writes::add, _ -> {});
+
+        var _ = new Archive(
+                simulation.loop(),
+                simulation.newRandom(),
+                new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
+                new Silent(),
+                Optional.of(setup));
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(old)))
+                .isEqualTo("rwxr-xr-x");
+
+        writes.forEach(Runnable::run);
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(old)))
+                .isEqualTo("rwx------");
+    }
+
+    /** Shards that never answer. */
+    private static final class Silent implements Intakes {
+        @Override
+        public int self() {
+            return 0;
+        }
+
+        @Override
+        public int shards() {
+            return 1;
+        }
+
+        @Override
+        public boolean leads(int shard) {
+            return false;
+        }
+
+        @Override
+        public boolean isAlone() {
+            return false;
+        }
+
+        @Override
+        public boolean isPressed(int shard) {
+            return false;
+        }
+
+        @Override
+        public void ask(int shard, Chore.Builder chore, Consumer<Optional<Reply>> then) {}
+    }
+}
