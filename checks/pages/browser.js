@@ -27,7 +27,16 @@ export class Browser {
 
   /** As a new visitor. */
   async open(url, device = DESKTOP) {
-    const page = await this.#chromium.newPage({ ...device, locale: "en-US", reducedMotion: "reduce" });
+    return this.#openIn(await this.#chromium.newContext({ ...device, locale: "en-US", reducedMotion: "reduce" }), url);
+  }
+
+  /** As the same visitor. */
+  openBeside(page, url = page.url()) {
+    return this.#openIn(page.context(), url);
+  }
+
+  async #openIn(context, url) {
+    const page = await context.newPage();
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("request", (request) => this.requested.push(request.url().split("#")[0]));
     page.on("pageerror", (error) => this.errors.push(error.stack));
@@ -58,6 +67,8 @@ export async function openConsole(browser, cluster, node, device) {
   await sees(page, "Providers");
   return page;
 }
+
+export const showing = (scope, text) => scope.getByText(text).count();
 
 export function sees(scope, text) {
   return scope.getByText(text).first().waitFor();

@@ -43,7 +43,7 @@ describe("the pages", () => {
     await press(shop, button(shop, "Place order"));
     await sees(
       newest(shop),
-      /Our payment provider isn't answering\.\s+Attempt \d+, next in \d+\ss\.\s+You have not been charged\./,
+      /Our payment provider isn't answering\.\s+Attempt \d+, next in \d+\ss\.\s+As of .*:\s+You have not been charged\./,
     );
     await inspect(shop, "shop-outage");
 
@@ -67,6 +67,7 @@ describe("the pages", () => {
       await button(shop, "Place order").tap();
       await sees(newest(shop), new RegExp(`${why}\\s+You have not been charged\\.\\s*$`));
       await button(shop, "Start a new order").tap();
+      await button(shop, "One more: Blue teapot").tap();
     };
     await shop.getByLabel("Card").selectOption("declined");
     await rejected("Your card was declined.");
@@ -87,9 +88,12 @@ describe("the pages", () => {
     await sees(page, "You were charged $39.98.");
     assert.equal(page.url(), address);
 
+    await until(async () =>
+      (await cluster.ask("/v1/customers/ada/orders")).orders.every((it) => it.charge === "charged"),
+    );
     await page.reload();
-    await button(page, "Show older orders").tap();
-    await page.getByRole("article").nth(10).waitFor();
+    await press(page, button(page, "Show older orders"));
+    await page.locator("article:nth-of-type(11):focus").waitFor();
     await press(page, page.getByRole("article").filter({ hasText: MARKUP }).locator("summary"));
     await sees(page, `2 × ${MARKUP}`);
     assert.equal(await page.locator("img").count(), 0);

@@ -2,14 +2,13 @@
 import assert from "node:assert/strict";
 import { after, afterEach, before, describe, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, sees, until } from "./browser.js";
+import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, sees, showing, until } from "./browser.js";
 import { Cluster } from "./cluster.js";
 
 const ALL_CLEAR = "Nothing needs attention";
 const UNCHARGED = "You have not been charged";
 
 const browser = new Browser();
-const showing = (scope, text) => scope.getByText(text).count();
 
 before(() => browser.start());
 after(() => browser.stop());
@@ -20,55 +19,6 @@ describe("with a long retry budget", () => {
   before(() => cluster.start());
   afterEach(() => Promise.all([browser.closePages(), cluster.setFaults("payment", [])]));
   after(() => cluster.remove());
-
-  async function openShop() {
-    const shop = await browser.open(cluster.file.shop_url);
-    await sees(shop.frameLocator("iframe"), "No orders yet.");
-    const [{ value: guest }] = await shop.context().cookies();
-    return { shop, orders: async () => (await cluster.ask(`/v1/customers/${guest}/orders`)).orders };
-  }
-
-  /** Clicks where the order button is, whatever its state, and waits for any order that this sends. */
-  async function pressAgain(shop) {
-    let sent = null;
-    shop.on("request", (request) => {
-      sent = request.method() === "POST" ? request : sent;
-    });
-    await button(shop, "Place order").click({ force: true });
-    await shop.evaluate(() => fetch("/api/products"));
-    await sent?.response();
-  }
-
-  test("the shop buys once for a second click or a reload, and again only for a new order", async () => {
-    const { shop, orders } = await openShop();
-    await button(shop, "Place order").click();
-    await sees(shop, "Order placed.");
-    await pressAgain(shop);
-    assert.equal((await orders()).length, 1);
-
-    await shop.reload();
-    await pressAgain(shop);
-    assert.equal((await orders()).length, 1);
-    await inspect(shop, "shop-placed");
-
-    await button(shop, "Start a new order").click();
-    await button(shop, "Place order").click();
-    await sees(shop, "Order placed.");
-    assert.equal((await orders()).length, 2);
-  });
-
-  test("the shop buys once when the answer is lost, even after a reload and a change of basket", async () => {
-    const { shop, orders } = await openShop();
-    await shop.route("**/api/orders", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-    await button(shop, "Place order").click();
-    await until(async () => (await orders()).length === 1);
-
-    await shop.reload();
-    await button(shop, "One more: Jasmine tea").click();
-    await pressAgain(shop);
-    assert.equal((await orders()).length, 1);
-    await sees(shop, "had already been placed, without your later changes");
-  });
 
   test("the console reports ten failing orders of ten, which are too few to close a gate", async () => {
     const page = await openConsole(browser, cluster, 0, DESKTOP);
@@ -88,7 +38,6 @@ describe("with a long retry budget", () => {
       await cluster.place("many");
     }
     const page = await browser.open(`${cluster.url(2)}/orders#token=${cluster.token("many")}`, PHONE);
-    await button(page, "Show older orders").tap();
     await until(async () => (await showing(page, UNCHARGED)) === 15);
 
     // The newest ten stay open, so that the oldest five are never among those that are followed.

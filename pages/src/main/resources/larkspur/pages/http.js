@@ -5,9 +5,10 @@ let skewMs = 0;
 
 /** A request that did not succeed. The status is 0 if nothing came back. */
 export class Failure extends Error {
-  constructor(status, detail) {
+  constructor(status, detail, code = null) {
     super(detail);
     this.status = status;
+    this.code = code;
   }
 }
 
@@ -25,6 +26,8 @@ export async function request(path, { method = "GET", bearer, body, key } = {}) 
       method,
       headers,
       body: JSON.stringify(body),
+      // A browser would otherwise queue identical requests behind each other, in case it can cache the first one's answer.
+      cache: "no-store",
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
     json = await response.json();
@@ -35,7 +38,7 @@ export async function request(path, { method = "GET", bearer, body, key } = {}) 
   const skew = Date.parse(response.headers.get("date")) - Date.now();
   skewMs = Math.abs(skew) > 5000 ? skew + 1000 : 0;
   if (!response.ok) {
-    throw new Failure(response.status, json.detail ?? `The server answered ${response.status}.`);
+    throw new Failure(response.status, json.detail ?? `The server answered ${response.status}.`, json.code);
   }
   return json;
 }

@@ -16,16 +16,17 @@ export function steps(order) {
 }
 
 /**
- * The countdown lies outside the live regions, or a screen reader would speak every second. An order that may be out
- * of date comes with the time at which it was last read.
+ * The countdown and the time of the reading lie outside the live regions, or a screen reader would speak at each. A node
+ * can freeze at any moment, so an order that can still be charged is called uncharged only as of that time.
  */
-export function message(order, staleSinceMs = null) {
+export function message(order, readAtMs, stale = false) {
   const { tone, headline } = standing(order);
-  const stale = staleSinceMs !== null;
+  const asOf = stale || isFinal(order) || order.charge !== "uncharged" ? "" : `As of ${moment(readAtMs)}:`;
   return html`<p class="notice message ${stale ? "plain" : tone}">
     <strong aria-live="polite">${headline}</strong>
     <span>${stale ? "" : outlook(order, now())}</span>
-    <span aria-live="polite">${stale ? aboutMoneyThen(order, staleSinceMs) : aboutMoney(order)}</span>
+    <span>${asOf}</span>
+    <span aria-live="polite">${stale ? aboutMoneyThen(order, readAtMs) : aboutMoney(order)}</span>
   </p>`;
 }
 

@@ -9,6 +9,8 @@ import { mayChange, standing } from "./wording.js";
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
 const MOST_FOLLOWED = 3;
+/** No more than this are listed unasked, however many are open. */
+const MOST_UNASKED = 100;
 const LIST_EVERY_MS = 10_000;
 /** While some open order is not followed, or the node doesn't answer. */
 const POLL_EVERY_MS = 2000;
@@ -29,7 +31,8 @@ function customerOf(jwt) {
 
 /** The token comes in the fragment, which no server sees, and leaves the address bar at once. */
 function takeToken() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  const fragment = new URLSearchParams(location.hash.slice(1));
+  const given = fragment.get("token");
   if (given) {
     token.set(given.trim());
     history.replaceState(null, "", location.pathname);
@@ -43,13 +46,20 @@ function takeToken() {
       followed: new Set(),
       loaded: false,
       older: null,
+      wanted: Number(fragment.get("orders")),
     };
   }
   if (account) {
     account.trouble = null;
     list(account);
   }
+  tellShop();
   draw();
+}
+
+/** A page that frames this one can't see whether it has loaded, or how far its reader has got. */
+function tellShop() {
+  parent.postMessage({ listed: account?.loaded ? account.orders.size : null }, "*");
 }
 
 /** The answer, or null after noting why there is none. */
@@ -75,10 +85,9 @@ function learn(from, order) {
   }
 }
 
-/** When an order was last read, if it may have changed since without the page hearing of it. Otherwise null. */
-function staleSince(from, order) {
-  const readAt = from.readAt.get(order.id);
-  return mayChange(order) && (from.trouble || Math.abs(Date.now() - readAt) > STALE_AFTER_MS) ? readAt : null;
+/** Whether an order has gone unread for longer than it should. */
+function isStale(from, order) {
+  return mayChange(order) && Boolean(from.trouble || Math.abs(Date.now() - from.readAt.get(order.id)) > STALE_AFTER_MS);
 }
 
 function newestFirst(from) {
@@ -87,17 +96,37 @@ function newestFirst(from) {
 
 async function list(from, cursor = "") {
   const page = await read(from, url`?limit=${PAGE}&cursor=${cursor}`);
-  if (page) {
-    // A first page of nothing but strangers may have more of them behind it.
-    if (cursor || !page.orders.some((order) => from.orders.has(order.id))) {
-      from.older = page.next_cursor;
-    }
-    from.loaded = true;
-    for (const order of page.orders) {
-      learn(from, order);
-    }
+  if (!page) {
+    update(from);
+    return;
+  }
+  const newest = newestFirst(from)[0]?.id;
+  // A first page of nothing but strangers may have more of them behind it.
+  const reachesBack = cursor || !page.orders.some((order) => from.orders.has(order.id));
+  if (reachesBack) {
+    from.older = page.next_cursor;
+  }
+  from.loaded = true;
+  for (const order of page.orders) {
+    learn(from, order);
   }
   update(from);
+  tellShop();
+  // The browser keeps the old card in view, whose words about money would be taken for the new order's.
+  if (newestFirst(from)[0]?.id !== newest) {
+    scrollTo(0, 0);
+  }
+  const openToTheEnd = page.orders.slice(-1).some(mayChange) && from.orders.size < MOST_UNASKED;
+  if (reachesBack && from.older && (openToTheEnd || from.orders.size < from.wanted)) {
+    await list(from, from.older);
+  }
+}
+
+/** The button goes with the last page, and would take the focus with it. */
+async function showOlder(from) {
+  const shown = from.orders.size;
+  await list(from, from.older);
+  document.querySelectorAll("article")[shown]?.focus();
 }
 
 /** Reads the newest orders, and then each open one that was not among them. */
@@ -143,7 +172,7 @@ async function follow(from, { id, version }) {
 function card(order) {
   const { tone, badge } = standing(order);
   const items = order.lines.reduce((sum, line) => sum + line.quantity, 0);
-  return html`<article class="card stack">
+  return html`<article class="card stack" tabindex="-1">
     <header class="row spread">
       <div>
         <h2>${money(order.total, order.currency)}</h2>
@@ -151,7 +180,7 @@ function card(order) {
       </div>
       <span class="badge ${tone}">${badge}</span>
     </header>
-    ${steps(order)}${message(order, staleSince(account, order))}
+    ${steps(order)}${message(order, account.readAt.get(order.id), isStale(account, order))}
     <details>
       <summary>Details and history</summary>
       <div class="stack">${receipt(order)}${timeline(order)}</div>
@@ -182,7 +211,7 @@ function orders() {
       : "";
   }
   return html`${repeat(newestFirst(account), (order) => order.id, card)}
-    ${account.older ? html`<button @click=${() => list(account, account.older)}>Show older orders</button>` : ""}`;
+    ${account.older ? html`<button @click=${() => showOlder(account)}>Show older orders</button>` : ""}`;
 }
 
 function draw() {

@@ -33,6 +33,11 @@ final class Json {
         return HttpResponse.of(status, TYPE, MAPPER.writeValueAsBytes(value)).with("cache-control", "no-store");
     }
 
+    /** One on which the page acts. */
+    static HttpResponse problem(int status, String code, String detail) {
+        return of(status, Map.of("code", code, "detail", detail));
+    }
+
     static HttpResponse problem(int status, String detail) {
         return of(status, Map.of("detail", detail));
     }

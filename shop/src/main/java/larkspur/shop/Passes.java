@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a visitor what the shopper's page needs: a token, and a node to show it to. */
 final class Passes {
@@ -22,7 +23,8 @@ final class Passes {
     private final List<URI> nodes;
     private final JWSSigner signer;
 
-    record Pass(URI node, String token) {}
+    /** The node is null while none answers. */
+    record Pass(@Nullable URI node, String token) {}
 
     Passes(Calls calls, List<URI> nodes, String tokenKey) throws JOSEException {
         this.calls = calls;
@@ -46,7 +48,7 @@ final class Passes {
     }
 
     /** Stands in for the load balancer that a real shop would name. */
-    private URI firstThatAnswers() throws InterruptedException {
+    private @Nullable URI firstThatAnswers() throws InterruptedException {
         for (URI node : nodes) {
             try {
                 calls.get(node.resolve("/healthz"));
@@ -55,6 +57,6 @@ final class Passes {
                 // The next one serves the same page.
             }
         }
-        return nodes.getFirst();
+        return null;
     }
 }

@@ -28,7 +28,7 @@ final class Shop {
         String frames = String.join(" ", nodes.stream().map(URI::toString).toList());
         this.site = new Site()
                 .page("/", "larkspur/shop/shop.html", "frame-ancestors 'none'; frame-src " + frames)
-                .assets("larkspur/shop", "shop.js", "shop.css", "goods.svg");
+                .assets("larkspur/shop", "shop.js", "checkout.js", "order-frame.js", "shop.css", "goods.svg");
         this.till = till;
         this.passes = passes;
         this.switches = switches;

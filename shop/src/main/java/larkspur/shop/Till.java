@@ -41,7 +41,11 @@ record Till(OrderClient orders) {
             placement = orders.place(customer, basket.key(), order);
         } catch (ClientException e) {
             if (e.problem().code().equals("key_reused")) {
-                return Json.problem(409, "Your order had already been placed, without your later changes.");
+                return Json.problem(
+                        409, "key_reused", "Your order had already been placed, without your later changes.");
+            }
+            if (e.problem().field().equals("ship_to.name")) {
+                return Json.problem(400, "Please give a name for the delivery. Your order was not placed.");
             }
             throw e;
         }
@@ -49,7 +53,10 @@ record Till(OrderClient orders) {
             case Placement.Accepted accepted ->
                 Json.of(202, Map.of("id", accepted.order().id()));
             case Placement.Refused _ ->
-                Json.problem(503, "We can't take orders just now, and yours was not placed. Please try again shortly.");
+                Json.problem(
+                        503,
+                        "refused",
+                        "We can't take orders just now, and yours was not placed. Please try again shortly.");
             case Placement.Undecided _ ->
                 Json.problem(
                         503,

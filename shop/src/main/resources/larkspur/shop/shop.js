@@ -1,7 +1,9 @@
 // The demo shop: a basket, the switches, and the shopper's page from a node beside them.
+import { Checkout } from "./checkout.js";
 import { money } from "./format.js";
-import { newKey, pause, request, tabSecret } from "./http.js";
+import { pause, request } from "./http.js";
 import { html, render } from "./lit-html.js";
+import { OrderFrame } from "./order-frame.js";
 
 const FAULTS = { none: "Working", slow: "Slow", refuse: "Down", lose_reply: "Loses replies" };
 const SWITCHES = [
@@ -10,8 +12,10 @@ const SWITCHES = [
   { name: "teapots", title: "Teapots", positions: { plenty: "In stock", sold_out: "Sold out" } },
 ];
 const MOST = 9;
-const RENEW_MS = 60_000;
-const PLACED_WITH_OTHER_CONTENT = 409;
+const POLL_EVERY_MS = 3000;
+/** The page stays still for longer than a double tap takes, or the second tap would land on something else. */
+const SCROLL_AFTER_MS = 700;
+const INVALID = 400;
 const NO_RECEIPT = { tone: "plain", text: "" };
 /** By the checkout's state. */
 const RECEIPTS = {
@@ -23,34 +27,22 @@ const RECEIPTS = {
   placed: { tone: "good", text: "Order placed." },
 };
 
-const products = await request("/api/products");
-const savedCheckout = tabSecret("larkspur.checkout");
-/** One purchase: its form, its idempotency key, and whether it is open, sent or placed. It outlives a reload of the tab. */
-let checkout = JSON.parse(savedCheckout.get() || "null") ?? {
-  key: newKey(),
-  state: "open",
-  quantities: Object.fromEntries(products.map((product, index) => [product.sku, index === 0 ? 1 : 0])),
-  name: "A. Shopper",
-  card: "good",
-  address: "home",
-};
-const frame = Object.assign(document.createElement("iframe"), { title: "Your orders" });
+let products = [];
+let checkout = null;
+const frame = new OrderFrame(draw);
 let switches = {};
 /** Counts flips, so that a reading which began before one is not shown after it. */
 let flips = 0;
-let pass = null;
 let placing = false;
-let receipt = RECEIPTS[checkout.state];
+/** What the shop answered to this tab's last press, for as long as the checkout stays as that left it. */
+let answer = null;
+let reachable = true;
+let hasCookie = false;
 let trouble = "";
 
-/** A new fragment hands the page its token without a reload, and makes it look for new orders. */
 async function renewPass(always) {
-  const next = await request("/api/pass");
-  if (always || next.node !== pass?.node || Date.now() - pass.at > RENEW_MS) {
-    pass = { ...next, at: Date.now() };
-    draw();
-    frame.contentWindow.location.replace(`${pass.node}/orders#token=${pass.token}`);
-  }
+  reachable = await frame.renew(always);
+  hasCookie = true;
 }
 
 async function attempt(work) {
@@ -62,21 +54,22 @@ async function attempt(work) {
 }
 
 function change(fields) {
-  checkout = { ...checkout, ...fields };
-  savedCheckout.set(JSON.stringify(checkout));
+  if (checkout.now.state === "open") {
+    checkout.change(fields);
+  }
   draw();
 }
 
-/** The only place where a key is made, so no press of the order button, however timed, can place a second order. */
+/** The focus goes to something that a held key can't press. */
 function startNewOrder() {
-  receipt = NO_RECEIPT;
-  change({ key: newKey(), state: "open" });
-  document.querySelector("#place").focus();
+  checkout.startNew();
+  draw();
+  document.querySelector("#basket").focus();
 }
 
 async function buy(event) {
   event.preventDefault();
-  const { key, state, quantities, name, card, address } = checkout;
+  const { key, state, quantities, name, card, address } = checkout.now;
   const items = Object.entries(quantities)
     .filter(([, quantity]) => quantity > 0)
     .map(([sku, quantity]) => ({ sku, quantity }));
@@ -84,22 +77,34 @@ async function buy(event) {
     return;
   }
   const basket = { key, items, name, declinedCard: card === "declined", undeliverable: address === "nowhere" };
-  [placing, receipt] = [true, NO_RECEIPT];
-  // Saved before the request leaves, since the page may be reloaded before the answer comes.
-  change({ state: "sent" });
+  [placing, answer] = [true, null];
+  // Saved before the request leaves, since the page may be reloaded before the answer comes. The form is locked until then.
+  checkout.change({ state: "sent" });
+  document.querySelector("#place").focus();
+  draw();
   try {
     await request("/api/orders", { method: "POST", body: basket });
-    receipt = RECEIPTS.placed;
-    change({ state: "placed" });
-    frame.parentElement.scrollIntoView({ block: "nearest" });
+    checkout.settle(key, { state: "placed", quantities, name, card, address });
+    setTimeout(() => frame.element.parentElement.scrollIntoView({ block: "nearest" }), SCROLL_AFTER_MS);
   } catch (failure) {
-    receipt = failure.status === 0 ? RECEIPTS.sent : { tone: "bad", text: failure.message };
-    if (failure.status === PLACED_WITH_OTHER_CONTENT) {
-      change({ state: "placed" });
+    if (failure.code === "key_reused") {
+      // What was ordered is not known here, so no basket is shown for it.
+      checkout.settle(key, { state: "placed", quantities: {} });
+    } else if (failure.code === "refused" || failure.status === INVALID) {
+      checkout.settle(key, { state: "open" });
     }
+    answer = failure.status === 0 ? null : { key, state: checkout.now.state, tone: "bad", text: failure.message };
   }
   placing = false;
+  draw();
   await attempt(() => renewPass(true));
+}
+
+function receipt({ key, state }) {
+  if (placing) {
+    return NO_RECEIPT;
+  }
+  return answer?.key === key && answer.state === state ? answer : RECEIPTS[state];
 }
 
 function flip(name, position) {
@@ -110,30 +115,33 @@ function flip(name, position) {
 }
 
 function product({ sku, name, price }) {
+  const quantity = checkout.now.quantities[sku] ?? 0;
   const step = (by, sign, words) => {
-    const next = checkout.quantities[sku] + by;
+    const next = quantity + by;
     const allowed = next >= 0 && next <= MOST;
-    const set = () => change({ quantities: { ...checkout.quantities, [sku]: next } });
+    const set = () => change({ quantities: { ...checkout.now.quantities, [sku]: next } });
     return html`<button type="button" aria-label="${words} ${name}" aria-disabled=${!allowed} @click=${() => allowed && set()}>${sign}</button>`;
   };
   return html`<li>
     <svg viewBox="0 0 120 80" aria-hidden="true"><use href="/assets/goods.svg#${sku}"></use></svg>
     <div><strong>${name}</strong><div class="quiet small">${money(price, "USD")}</div></div>
-    <div class="stepper">${step(-1, "−", "One less:")}<output aria-label=${name}>${checkout.quantities[sku]}</output>${step(1, "+", "One more:")}</div>
+    <div class="stepper">${step(-1, "−", "One less:")}<output aria-label=${name}>${quantity}</output>${step(1, "+", "One more:")}</div>
   </li>`;
 }
 
 function checkoutForm() {
-  const total = products.reduce((sum, { sku, price }) => sum + price * checkout.quantities[sku], 0);
-  const placed = checkout.state === "placed";
+  const form = checkout.now;
+  const total = products.reduce((sum, { sku, price }) => sum + price * (form.quantities[sku] ?? 0), 0);
+  const placed = form.state === "placed";
+  const { tone, text } = receipt(form);
   const option = (field, value, words) =>
-    html`<option value=${value} .selected=${checkout[field] === value}>${words}</option>`;
+    html`<option value=${value} .selected=${form[field] === value}>${words}</option>`;
   return html`<form class="card stack" @submit=${buy} @input=${({ target }) => change({ [target.name]: target.value })}>
-    <h2><span class="ordinal">1</span> Place an order</h2>
-    <fieldset class="stack" ?disabled=${placing || placed}>
+    <h2 id="basket" tabindex="-1"><span class="ordinal">1</span> Place an order</h2>
+    <fieldset class="stack" ?disabled=${form.state !== "open"}>
     <ul class="goods">${products.map(product)}</ul>
     <div class="fields">
-      <label class="field"><span>Name</span><input name="name" .value=${checkout.name} required maxlength="100" autocomplete="off"></label>
+      <label class="field"><span>Name</span><input name="name" .value=${form.name} required maxlength="100" autocomplete="off"></label>
       <label class="field"><span>Card</span>
         <select name="card">${option("card", "good", "One that works")}${option("card", "declined", "One that is declined")}</select></label>
       <label class="field"><span>Address</span>
@@ -141,9 +149,9 @@ function checkoutForm() {
     </div>
     </fieldset>
     <div class="row">
-      <button id="place" class="filled busy" aria-disabled=${placing || placed || total === 0}>Place order · ${money(total, "USD")}</button>
+      <button id="place" class="filled busy" aria-disabled=${placing || placed || total === 0}>Place order${total > 0 ? ` · ${money(total, "USD")}` : ""}</button>
       ${placed ? html`<button type="button" @click=${startNewOrder}>Start a new order</button>` : ""}
-      <span class="toned ${receipt.tone}" role="status">${receipt.text}</span>
+      <span class="toned ${tone}" role="status">${text}</span>
     </div>
   </form>`;
 }
@@ -165,12 +173,12 @@ function draw() {
   render(
     html`<header class="bar row spread">
         <h1 class="brand"><img src="/assets/icon.svg" alt="" width="26" height="26">Larkspur Market <span class="badge plain">Demo</span></h1>
-        ${pass && html`<a href="${pass.node}/console" target="_blank">Operator's console</a>`}
+        ${frame.node && html`<a href="${frame.node}/console" target="_blank">Operator's console</a>`}
       </header>
       <main class="shop">
         <div class="stack">
           ${trouble && html`<p class="notice bad" role="alert">${trouble}</p>`}
-          ${checkoutForm()}
+          ${checkout && hasCookie ? checkoutForm() : ""}
           <section class="card stack">
             <div>
               <h2><span class="ordinal">2</span> Break something, and order again</h2>
@@ -179,22 +187,28 @@ function draw() {
             <div>${SWITCHES.map(control)}</div>
           </section>
         </div>
-        <section class="card watch">
+        <section class="card watch ${frame.showing ? "" : "blank"}">
           <h2><span class="ordinal">3</span> Watch what the shopper sees</h2>
-          ${frame}
+          ${frame.showing ? "" : html`<p class="empty" role="status">${reachable ? "Looking for your orders…" : "We can't reach your orders just now. They will appear here as soon as we can."}</p>`}
+          ${frame.element}
         </section>
       </main>`,
     document.body,
   );
 }
 
-// Nothing is drawn before the first pass, whose cookie an order needs.
+draw();
 for (;;) {
   await attempt(async () => {
+    if (!checkout) {
+      products = await request("/api/products");
+      checkout = new Checkout({ [products[0].sku]: 1 }, draw);
+    }
     await renewPass(false);
+    draw();
     const before = flips;
     const read = await request("/api/switches");
     switches = before === flips ? read : switches;
   });
-  await pause(3000);
+  await pause(POLL_EVERY_MS);
 }

@@ -81,7 +81,7 @@ function detail(order) {
         (entry) => html`${label(entry.outcome)} <span class="quiet small">${entry.step}, ${since(entry)}</span>`,
       ),
     )}
-    ${section("What the shopper sees", html`${steps(order)}${message(order)}`)}
+    ${section("What the shopper sees", html`${steps(order)}${message(order, found.readAt)}`)}
     ${section("Contents", receipt(order), html`<a href=${url`#/orders/${order.customer}`}>This customer's orders</a>`)}
   </div>`;
 }
@@ -98,7 +98,7 @@ export const orderSearch = {
         throw failure;
       });
       if (found.path !== path || !(answer.version < found.answer.version)) {
-        found = { path, answer };
+        found = { path, answer, readAt: Date.now() };
       }
     }
   },

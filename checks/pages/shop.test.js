@@ -1,0 +1,251 @@
+// The demo shop buys once, and shows the order that was bought, whatever a shopper's hands or the nodes do.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { after, afterEach, before, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Browser, button, inspect, PHONE, sees, showing, tabTo, until } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const UNDECIDED = "We can't tell yet whether your order was placed";
+
+const cluster = new Cluster(600);
+const browser = new Browser();
+const listOf = (shop) => shop.frameLocator("iframe");
+
+before(() => Promise.all([cluster.start(), browser.start()]));
+afterEach(() => Promise.all([browser.closePages(), cluster.setFaults("payment", [])]));
+after(() => Promise.all([browser.stop(), cluster.remove()]));
+
+async function openShop(device) {
+  const shop = await browser.open(cluster.file.shop_url, device);
+  await sees(listOf(shop), "No orders yet.");
+  const [{ value: guest }] = await shop.context().cookies();
+  return { shop, guest, orders: async () => (await cluster.ask(`/v1/customers/${guest}/orders`)).orders };
+}
+
+/** Waits for any order that the action sends. */
+async function settled(shop, action) {
+  let sent = null;
+  shop.on("request", (request) => {
+    sent = request.method() === "POST" ? request : sent;
+  });
+  await action();
+  await shop.evaluate(() => fetch("/api/products"));
+  await sent?.response();
+}
+
+/** Clicks where the order button is, whatever its state. */
+const pressAgain = (shop) => settled(shop, () => button(shop, "Place order").click({ force: true }));
+
+async function place(shop) {
+  await button(shop, "Place order").click();
+  await sees(shop, "Order placed.");
+}
+
+async function startNewOrder(shop) {
+  await button(shop, "Start a new order").click();
+  await button(shop, "One more: Blue teapot").click();
+}
+
+async function loseAnswer(shop) {
+  await shop.route("**/api/orders", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await button(shop, "Place order").click();
+  await sees(shop, UNDECIDED);
+}
+
+test("the shop buys once for a second click or a reload, and again only for a new order", async () => {
+  const { shop, orders } = await openShop();
+  await place(shop);
+  await pressAgain(shop);
+  assert.equal((await orders()).length, 1);
+
+  await shop.reload();
+  await pressAgain(shop);
+  assert.equal((await orders()).length, 1);
+  await inspect(shop, "shop-placed");
+
+  await startNewOrder(shop);
+  await place(shop);
+  assert.equal((await orders()).length, 2);
+});
+
+test("Enter, held on Start a new order, leaves an empty basket", async () => {
+  const { shop, orders } = await openShop();
+  await place(shop);
+  await tabTo(shop, button(shop, "Start a new order"));
+  await settled(shop, async () => {
+    for (let repeats = 0; repeats < 8; repeats++) {
+      await shop.keyboard.down("Enter");
+      await setTimeout(120);
+    }
+  });
+
+  assert.equal((await orders()).length, 1);
+  assert.deepEqual(await shop.locator("output").allTextContents(), ["0", "0", "0"]);
+});
+
+test("two tabs buy one basket once", async () => {
+  const { shop, orders } = await openShop();
+  const twin = await browser.openBeside(shop);
+  await button(twin, "Place order").waitFor();
+  await place(shop);
+  await pressAgain(twin);
+
+  assert.equal((await orders()).length, 1);
+  await sees(twin, "Order placed.");
+});
+
+test("a new tab finishes the order whose answer another lost", async () => {
+  const { shop, orders } = await openShop();
+  await loseAnswer(shop);
+  const next = await browser.openBeside(shop);
+  await shop.close();
+  await place(next);
+
+  assert.equal((await orders()).length, 1);
+});
+
+test("a basket whose answer is lost can't be changed, so the one that is shown was ordered", async () => {
+  const { shop, orders } = await openShop();
+  await loseAnswer(shop);
+  await shop.reload();
+  await button(shop, "One more: Jasmine tea").click({ force: true });
+  await pressAgain(shop);
+  await shop.reload();
+
+  await sees(shop, "Order placed.");
+  assert.equal(await button(shop, "Place order").textContent(), "Place order · $34.00");
+  assert.deepEqual(
+    (await orders()).map((order) => order.total),
+    [3400],
+  );
+});
+
+test("a basket that differs from the order under its key is not shown as placed", async () => {
+  const { shop, orders } = await openShop();
+  await shop.route(
+    "**/api/orders",
+    (route) => route.fetch().then(() => route.fulfill({ status: 503, json: { code: "refused", detail: "Full." } })),
+    { times: 1 },
+  );
+  await button(shop, "Place order").click();
+  await button(shop, "One more: Jasmine tea").click();
+  await pressAgain(shop);
+  await sees(shop, "had already been placed, without your later changes");
+  await shop.reload();
+
+  assert.equal(await button(shop, "Place order").textContent(), "Place order");
+  assert.equal((await orders()).length, 1);
+});
+
+test("on a phone, a new order comes into view above a declined one", async () => {
+  const { shop } = await openShop(PHONE);
+  await shop.getByLabel("Card").selectOption("declined");
+  for (let declined = 0; declined < 2; declined++) {
+    await place(shop);
+    await startNewOrder(shop);
+  }
+  const cards = listOf(shop).getByRole("article");
+  await sees(cards.nth(1), "Your card was declined.");
+  await cards.first().evaluate(() => scrollTo(0, 100));
+  await shop.getByLabel("Card").selectOption("good");
+  await place(shop);
+  await sees(cards.first(), "You were charged");
+
+  assert.ok(await cards.first().evaluate((card) => card.getBoundingClientRect().top >= 0));
+});
+
+test("the page stays still for the second tap of a double tap", async () => {
+  const { shop } = await openShop(PHONE);
+  await button(shop, "Place order").scrollIntoViewIfNeeded();
+  await shop.clock.install();
+  await shop.clock.pauseAt(Date.now() + 60_000);
+  const before = await shop.evaluate(() => scrollY);
+  await place(shop);
+  await shop.clock.runFor(500);
+  assert.equal(await shop.evaluate(() => scrollY), before);
+
+  await shop.clock.runFor(500);
+  assert.ok((await shop.evaluate(() => scrollY)) > before);
+});
+
+test("a name of spaces gets a plain refusal, which a reload does not turn into doubt", async () => {
+  const { shop } = await openShop();
+  await shop.getByLabel("Name").fill("   ");
+  await shop.keyboard.press("Enter");
+  await sees(shop, "Please give a name for the delivery. Your order was not placed.");
+  assert.equal(await shop.evaluate(() => document.activeElement.id), "place");
+  await shop.reload();
+  await button(shop, "Place order").waitFor();
+
+  assert.equal(await showing(shop, UNDECIDED), 0);
+});
+
+test("the shop appears though its products first fail to load", async () => {
+  const shop = await browser.open("about:blank");
+  await shop.route("**/api/products", (route) => route.abort(), { times: 1 });
+  await shop.goto(cluster.file.shop_url);
+
+  await button(shop, "Place order").waitFor();
+});
+
+test("an open order is called uncharged only as of its last reading", async () => {
+  await cluster.setFaults("payment", [{ fault: "refuse" }]);
+  const { shop } = await openShop();
+  await place(shop);
+
+  await sees(listOf(shop), /As of \d+:\d+:\d+.*:\s+You have not been charged\./);
+});
+
+test("two windows that wait for one order don't queue behind each other", async (context) => {
+  const source = await (await fetch(`${cluster.url(1)}/assets/http.js`)).text();
+  let waiting = 0;
+  const server = createServer((request, response) => {
+    if (request.url !== "/wait") {
+      response.setHeader("content-type", "text/javascript").end(source);
+    } else if (++waiting === 2) {
+      server.emit("both");
+    }
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const both = once(server, "both");
+  const first = await browser.open(`http://127.0.0.1:${server.address().port}/`);
+  for (const page of [first, await browser.openBeside(first)]) {
+    await page.evaluate(() => import("/http.js").then(({ request }) => void request("/wait").catch(() => {})));
+  }
+
+  // Chromium holds the second request back for 20 s.
+  assert.ok(await Promise.race([both, setTimeout(15_000, false, { ref: false })]));
+});
+
+test("the list keeps its orders when its node dies, says when all are down, and returns with them", async () => {
+  const { shop, guest } = await openShop();
+  await cluster.setFaults("payment", [{ fault: "refuse" }]);
+  for (let n = 0; n < 15; n++) {
+    await cluster.place(guest);
+  }
+  const cards = listOf(shop).getByRole("article");
+  await until(async () => (await cards.count()) === 15);
+
+  process.kill(cluster.file.nodes[0].pid, "SIGKILL");
+  await until(() => shop.frames().some((frame) => frame.url().startsWith(cluster.url(1))));
+  await cards.nth(14).waitFor();
+
+  for (const node of [1, 2]) {
+    process.kill(cluster.file.nodes[node].pid, "SIGKILL");
+  }
+  await shop.reload();
+  await sees(shop, "We can't reach your orders just now.");
+  await inspect(shop, "shop-no-nodes");
+  // The shop names a node that dies before the browser has asked it.
+  await shop.route("**/api/pass", (route) => route.fulfill({ json: { node: cluster.url(0), token: "" } }), {
+    times: 1,
+  });
+  await shop.waitForEvent("requestfailed");
+  await cluster.run("up");
+  await cards.nth(14).waitFor();
+});
+
+test("no page failed", () => assert.deepEqual(browser.errors, []));

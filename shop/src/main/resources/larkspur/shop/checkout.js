@@ -1,0 +1,38 @@
+// One purchase: its form, its idempotency key, and whether it is open, sent or placed. All tabs share it, as they would a basket.
+import { newKey } from "./http.js";
+
+const NAME = "larkspur.checkout";
+
+export class Checkout {
+  #fields;
+
+  /** `onChange` also hears of what other tabs do. The key is stored at once, or two tabs would each make their own. */
+  constructor(quantities, onChange) {
+    this.#fields = { key: newKey(), state: "open", quantities, name: "A. Shopper", card: "good", address: "home" };
+    this.change({});
+    addEventListener("storage", onChange);
+  }
+
+  get now() {
+    return JSON.parse(localStorage.getItem(NAME)) ?? this.#fields;
+  }
+
+  change(fields) {
+    this.#fields = { ...this.now, ...fields };
+    localStorage.setItem(NAME, JSON.stringify(this.#fields));
+  }
+
+  /** For the answer to a request, which may come after another tab has got further. */
+  settle(key, fields) {
+    if (this.now.key === key && this.now.state !== "placed") {
+      this.change(fields);
+    }
+  }
+
+  /** The only way to a new key. The basket is emptied, so that no repeated press can buy it again. */
+  startNew() {
+    if (this.now.state === "placed") {
+      this.change({ key: newKey(), state: "open", quantities: {} });
+    }
+  }
+}

@@ -1,0 +1,41 @@
+// The shopper's page, in a frame, from whichever node answers.
+import { request } from "./http.js";
+
+const RENEW_MS = 60_000;
+
+export class OrderFrame {
+  element = Object.assign(document.createElement("iframe"), { title: "Your orders" });
+  /** The node that the frame was last sent to. */
+  node = null;
+  /** Whether the frame holds the page. A browser doesn't say if it shows its own error instead, so the page reports itself. */
+  showing = false;
+  #loading = false;
+  #sentAt = 0;
+  /** How many orders the page lists. One from another node starts with as many. */
+  #listed = 0;
+
+  constructor(onChange) {
+    this.element.addEventListener("load", () => {
+      this.#loading = false;
+    });
+    addEventListener("message", ({ source, origin, data }) => {
+      if (source === this.element.contentWindow && origin === new URL(this.node).origin) {
+        [this.showing, this.#loading] = [true, false];
+        this.#listed = data.listed ?? this.#listed;
+        onChange();
+      }
+    });
+  }
+
+  /** A new fragment hands the page its token without a reload, and makes it look for new orders. The frame must be drawn. */
+  async renew(always) {
+    const { node, token } = await request("/api/pass");
+    const failed = !this.showing && !this.#loading;
+    if (node && (always || failed || node !== this.node || Math.abs(Date.now() - this.#sentAt) > RENEW_MS)) {
+      this.showing &&= node === this.node;
+      [this.node, this.#sentAt, this.#loading] = [node, Date.now(), !this.showing];
+      this.element.contentWindow.location.replace(`${node}/orders#token=${token}&orders=${this.#listed}`);
+    }
+    return node !== null;
+  }
+}
