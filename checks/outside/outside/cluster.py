@@ -78,6 +78,9 @@ class Cluster:
         for node in self.members:
             shutil.rmtree(self.data_dir(node))
             self.info["nodes"][node]["command"] += options(node)
+        init = [self._launcher, "init", "--data-dir", self.data_dir(0)]
+        await asyncio.to_thread(subprocess.run, init, check=True, stdout=subprocess.DEVNULL)
+        for node in self.members:
             self.start(node)
         if trouble := await self.await_ready():
             raise RuntimeError(f"the cluster did not start: {trouble}")

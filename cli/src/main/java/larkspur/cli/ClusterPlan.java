@@ -93,7 +93,7 @@ record ClusterPlan(
         return URI.create((tls ? "https://" : "http://") + HOST + ":" + (port + offset));
     }
 
-    private ClusterPlan withMembers(Stream<Integer> numbers) {
+    ClusterPlan withMembers(Stream<Integer> numbers) {
         return new ClusterPlan(founders, numbers.toList(), port, shards, peerHost, nodeOptions, tls);
     }
 }

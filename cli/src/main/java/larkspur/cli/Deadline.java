@@ -12,9 +12,13 @@ final class Deadline {
         endNanos = System.nanoTime() + limit.toNanos();
     }
 
+    boolean hasPassed() {
+        return System.nanoTime() - endNanos >= 0;
+    }
+
     /** Waits a moment, or returns false if the time is up. */
     boolean pause() throws InterruptedException {
-        if (System.nanoTime() - endNanos >= 0) {
+        if (hasPassed()) {
             return false;
         }
         Thread.sleep(PAUSE);

@@ -16,8 +16,9 @@ import java.util.concurrent.CompletionException;
 import larkspur.certs.CertsCommand;
 import larkspur.load.DurationConverter;
 import larkspur.load.LoadCommand;
-import larkspur.node.DeclaredGone;
+import larkspur.node.InitCommand;
 import larkspur.node.NodeCommand;
+import larkspur.node.WrongFolder;
 import larkspur.shop.ShopCommand;
 import larkspur.simulators.SimulateCommand;
 import larkspur.verify.VerifyCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
             LoadCommand.class,
             VerifyCommand.class,
             ChaosCommand.class,
+            InitCommand.class,
             NodeCommand.class,
             CertsCommand.class,
             SimulateCommand.class,
@@ -171,7 +173,7 @@ public final class Larkspur {
         LoggerFactory.getLogger(Larkspur.class).debug("The command failed", e);
         Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
         command.getErr().printf("%s: %s%n", command.getCommandSpec().qualifiedName(), describe(cause));
-        return cause instanceof DeclaredGone ? DeclaredGone.EXIT_CODE : ExitCode.SOFTWARE;
+        return cause instanceof WrongFolder ? WrongFolder.EXIT_CODE : ExitCode.SOFTWARE;
     }
 
     /** The JDK's file exceptions give only a path as their message. */

@@ -4,14 +4,16 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import larkspur.certs.Authority;
+import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
 import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class LocalCluster {
     private static final Duration START_LIMIT = Duration.ofMinutes(3);
     private static final Duration CATCH_UP_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration FOUNDERS_PATIENCE = Duration.ofSeconds(60);
 
     private final Path dir;
     private final Secrets secrets;
@@ -61,7 +64,11 @@ final class LocalCluster {
     }
 
     Readiness readiness() {
-        return new Readiness(plan, secrets.operatorKey(), trust());
+        return readiness(plan);
+    }
+
+    private Readiness readiness(ClusterPlan of) {
+        return new Readiness(of, secrets.operatorKey(), trust());
     }
 
     Optional<Path> ca() {
@@ -117,23 +124,28 @@ final class LocalCluster {
             member.requireFreePorts();
         }
         save();
+        if (!founded && nodes().stream().map(Member::dataDir).noneMatch(DataFolder::hasId)) {
+            DataFolder.found(nodes().getFirst().dataDir());
+        }
         try (var startup = new Startup(running)) {
+            for (Member member : absent) {
+                if (joiners().stream().noneMatch(member::isSameAs)) {
+                    startup.start(member);
+                }
+            }
             // A node that has joined takes the settings from a member, and they may have changed.
-            List<Member> joiners = plan.members().stream()
-                    .filter(id -> id >= plan.founders())
-                    .map(this::node)
-                    .toList();
-            for (Member member : absent) {
-                if (!joiners.contains(member)) {
-                    startup.start(member);
-                }
-            }
-            for (Member member : absent) {
-                if (joiners.contains(member)) {
-                    require(this::silentFounder, startup);
-                    startup.start(member);
-                }
-            }
+            require(this::silentFounder, startup);
+            var foundersAlone = new Deadline(FOUNDERS_PATIENCE);
+            require(
+                    () -> {
+                        startNeeded(startup, foundersAlone.hasPassed());
+                        return readiness(
+                                        plan.withMembers(plan.members().stream().filter(id -> isStarted(id, startup))))
+                                .obstacleToOrders();
+                    },
+                    startup);
+            startNeeded(startup, false);
+            setStrangersAside(startup, out);
             require(() -> readiness().obstacleToOrders(), startup);
             founded = true;
             await(() -> readiness().nodeCatchingUp(), startup, CATCH_UP_PATIENCE)
@@ -179,6 +191,69 @@ final class LocalCluster {
         save();
     }
 
+    private List<Member> joiners() {
+        return plan.members().stream()
+                .filter(id -> id >= plan.founders())
+                .map(this::node)
+                .toList();
+    }
+
+    private boolean isStarted(int id, Startup startup) {
+        return startup.has(node(id))
+                || api().peek(plan.url(id).resolve("/v1/nodes")).isPresent();
+    }
+
+    /** The maps of the nodes that run. After a restore they know nothing of the nodes that joined since the backup. */
+    private List<Roll> rolls() {
+        return plan.nodeUrls().stream()
+                .flatMap(url -> api().peek(url.resolve("/v1/nodes")).map(Roll::new).stream())
+                .toList();
+    }
+
+    /**
+     * Starts the members that a map lists, and any other node of this folder that a map puts replicas on. That is one whose
+     * joining was interrupted, or that was drained after the backup.
+     *
+     * @param unlisted the other members too, since the founders' maps may all be old
+     */
+    private void startNeeded(Startup startup, boolean unlisted) throws IOException {
+        Optional<Roll> latest = rolls().stream()
+                .max(Comparator.comparingLong(roll -> roll.moves().version()));
+        for (int id = 0; id < ClusterPlan.MAX_NODES; id++) {
+            int number = id;
+            Optional<Roll> listing = latest.filter(roll -> roll.lists(number, plan.url(number)));
+            boolean needed = plan.members().contains(id)
+                    ? unlisted || latest.isEmpty() || listing.isPresent()
+                    : listing.filter(roll -> roll.holds(number) > 0).isPresent()
+                            && Files.isDirectory(node(id).dataDir());
+            if (needed && !isStarted(id, startup)) {
+                plan = plan.with(id);
+                save();
+                if (node(id).process().isEmpty()) {
+                    node(id).requireFreePorts();
+                    startup.start(node(id));
+                }
+            }
+        }
+    }
+
+    /** Call it once orders are accepted. A member that no map lists by then is not of this history, and its folder would be refused. */
+    private void setStrangersAside(Startup startup, PrintWriter out) throws IOException {
+        for (int id : plan.members()) {
+            if (id >= plan.founders() && !isStarted(id, startup)) {
+                Path folder = node(id).dataDir();
+                out.printf("Node %d is left out, since the cluster's data is from before it joined.%n", id);
+                if (Files.exists(folder)) {
+                    Path aside =
+                            Files.createTempDirectory(folder.getParent(), "left-out-" + folder.getFileName() + "-");
+                    Files.move(folder, aside, StandardCopyOption.REPLACE_EXISTING);
+                    out.printf("Its folder is now %s. Delete that once you have no use for it.%n", aside);
+                }
+                plan = plan.without(id);
+            }
+        }
+    }
+
     private Stream<Member> members() {
         return Stream.concat(simulators().stream(), nodes().stream());
     }
@@ -198,8 +273,7 @@ final class LocalCluster {
 
     /** A node that an operator has declared gone halts when it hears so, and is not started again. Its own map may not say so yet, so all are asked. */
     private List<Member> forgetGone() {
-        List<Integer> gone = plan.nodeUrls().stream()
-                .flatMap(url -> api().peek(url.resolve("/v1/nodes")).map(Roll::new).stream())
+        List<Integer> gone = rolls().stream()
                 .flatMap(roll ->
                         plan.members().stream().filter(id -> roll.state(id).equals("gone")))
                 .distinct()
@@ -209,8 +283,12 @@ final class LocalCluster {
         return forgotten;
     }
 
-    private void require(Supplier<Optional<String>> obstacle, Startup startup)
-            throws IOException, InterruptedException {
+    /** Says what is still in the way. */
+    private interface Obstacle {
+        Optional<String> get() throws IOException;
+    }
+
+    private void require(Obstacle obstacle, Startup startup) throws IOException, InterruptedException {
         Optional<String> left = await(obstacle, startup, START_LIMIT);
         if (left.isPresent()) {
             throw new Failure("after %d s %s. The logs are in %s"
@@ -219,7 +297,7 @@ final class LocalCluster {
         }
     }
 
-    private Optional<String> await(Supplier<Optional<String>> obstacle, Startup startup, Duration limit)
+    private Optional<String> await(Obstacle obstacle, Startup startup, Duration limit)
             throws IOException, InterruptedException {
         var deadline = new Deadline(limit);
         while (true) {

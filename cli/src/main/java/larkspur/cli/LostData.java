@@ -19,11 +19,10 @@ final class LostData {
                 .toList();
         if (empty.size() < plan.members().size()) {
             if (empty.stream().filter(id -> id < plan.founders()).count() == plan.founders()) {
-                throw new Failure(
-                        ("the data folders of all founders in %s are empty, so they would found a second cluster"
-                                        + " beside the nodes that joined. Put the folders back, or start each founder with"
-                                        + " `larkspur node --join` (\"All disks are lost\" in docs/runbook.md)")
-                                .formatted(dir));
+                throw new Failure(("the data folders of all founders in %s are empty, so they can't lead the way to"
+                                + " the nodes that joined. Put the folders back, or start each founder with"
+                                + " `larkspur node --join` (\"All disks are lost\" in docs/runbook.md)")
+                        .formatted(dir));
             }
             return;
         }

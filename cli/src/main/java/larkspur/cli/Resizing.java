@@ -52,11 +52,7 @@ record Resizing(LocalCluster cluster, PrintWriter out) {
     /** Those that ran on this machine. Their folders and numbers serve again. */
     private Stream<Integer> formerMembers(Roll roll) {
         return IntStream.range(0, Math.min(roll.size(), ClusterPlan.MAX_NODES))
-                .filter(id -> !roll.state(id).equals("gone")
-                        && roll.node(id)
-                                .path("url")
-                                .asString()
-                                .equals(cluster.plan().url(id).toString()))
+                .filter(id -> roll.lists(id, cluster.plan().url(id)))
                 .boxed();
     }
 

@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import java.io.PrintWriter;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
@@ -73,6 +74,11 @@ record Roll(JsonNode json) {
 
     JsonNode node(int id) {
         return json.path("nodes").path(id);
+    }
+
+    /** Whether the node of this number has this URL, and is not gone. */
+    boolean lists(int id, URI url) {
+        return !state(id).equals("gone") && node(id).path("url").asString("").equals(url.toString());
     }
 
     /** Empty if there is no such node. */

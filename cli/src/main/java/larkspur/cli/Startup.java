@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The processes that one {@code up} starts. Unless it keeps them, they are stopped again. */
 final class Startup implements AutoCloseable {
@@ -29,6 +30,11 @@ final class Startup implements AutoCloseable {
                 start(member);
             }
         }
+    }
+
+    /** Whether it was started here, or found running. */
+    boolean has(Member member) {
+        return Stream.concat(started.keySet().stream(), foundRunning.stream()).anyMatch(member::isSameAs);
     }
 
     boolean hasExited() {

@@ -41,14 +41,48 @@ class StartingIT {
                             "--port=" + cluster.url(0).getPort(),
                             "--archive=" + archive)
                     .failedWith("archive of an existing cluster", "empty folder");
-            // With no other founder to wait for, the refusal comes at once.
-            Run.of(node(cluster, 0, option -> option.replaceAll("(--nodes=[^,]*).*", "$1")), "")
+            Run.larkspur("init", "--data-dir=" + data(cluster, 0), "--archive=" + archive)
                     .failedWith("Refusing to found a new cluster", archive.toString());
 
             // None of them has left anything in the backup's way.
             Files.move(backup, cluster.dir().resolve("data"));
             cluster.run("up").succeeded();
             cluster.storefront(0).awaitField(order, "charge", "charged");
+        }
+    }
+
+    @Test
+    void onlyInitFoundsAClusterAndItsNodesTakeNoFolderOfAnother() throws Exception {
+        try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=1")) {
+            Run.larkspur("init", "--data-dir=" + data(cluster, 0)).failedWith("belongs to a cluster already");
+            List<Process> nodes = new ArrayList<>();
+            cluster.run("down").succeeded();
+            Path old = Files.move(cluster.dir().resolve("data"), dir.resolve("old"));
+            for (int id = 0; id < TestCluster.NODES; id++) {
+                nodes.add(cluster.startByHand(id));
+            }
+            for (int id = 0; id < TestCluster.NODES; id++) {
+                Path log = Path.of(cluster.node(id).path("log").asString());
+                await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("run `larkspur init`"));
+                assertThat(Api.isOk(cluster.url(id).resolve("/readyz"))).isFalse();
+            }
+            Run.larkspur("init", "--data-dir=" + data(cluster, 1)).succeeded();
+            List.of(0, 1, 2).forEach(cluster::awaitReady);
+
+            Files.move(data(cluster, 2), dir.resolve("moved"));
+            assertThat(nodes.get(2).waitFor(Run.PATIENCE)).isTrue();
+            assertThat(nodes.get(2).exitValue()).isEqualTo(70);
+
+            Run foreign = Run.of(
+                    node(
+                            cluster,
+                            2,
+                            option -> option.replace(
+                                    data(cluster, 2).toString(),
+                                    old.resolve("node-2").toString())),
+                    "");
+            foreign.failedWith("belongs to the cluster");
+            assertThat(foreign.exitCode()).isEqualTo(78);
         }
     }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
 import larkspur.replication.GroupId;
@@ -18,6 +19,8 @@ public final class Atlas {
     private final Founding founding;
     private final List<Seat> seats = new ArrayList<>();
     private final Map<GroupId, Berth> berths = new LinkedHashMap<>();
+    private String cluster = ClusterId.NONE;
+    private List<Era> eras = List.of();
     private long version;
 
     Atlas(Founding founding) {
@@ -33,6 +36,15 @@ public final class Atlas {
 
     public long version() {
         return version;
+    }
+
+    public History history() {
+        return new History(cluster, eras, version);
+    }
+
+    /** False on an empty folder, until another node has given this one the map. */
+    public boolean hasCluster() {
+        return !cluster.equals(ClusterId.NONE);
     }
 
     /** By number. */
@@ -64,7 +76,11 @@ public final class Atlas {
 
     /** Empty for one who has this version or a later one. */
     public News since(long known) {
-        News.Builder news = News.newBuilder().setSince(known).setVersion(version);
+        News.Builder news =
+                News.newBuilder().setSince(known).setVersion(version).setCluster(cluster);
+        if (known < history().era().getStart()) {
+            news.addAllEras(eras);
+        }
         if (known < version) {
             seats.stream().filter(seat -> seat.getVersion() > known).forEach(news::addSeats);
             berths.values().stream().filter(berth -> berth.getVersion() > known).forEach(news::addBerths);
@@ -79,8 +95,24 @@ public final class Atlas {
         }
         news.getSeatsList().forEach(this::put);
         news.getBerthsList().forEach(this::put);
+        putEras(news.getErasList());
         version = news.getVersion();
         return true;
+    }
+
+    /** Returns whether it took this id, which it does only in place of a lesser one. */
+    boolean identify(String id) {
+        boolean isNew = ClusterId.givesWayTo(cluster, id);
+        cluster = isNew ? id : cluster;
+        return isNew;
+    }
+
+    /** @param all or none */
+    void putEras(List<Era> all) {
+        if (!all.isEmpty()) {
+            eras = List.copyOf(all);
+            version = Math.max(version, all.getLast().getStart());
+        }
     }
 
     Founding founding() {

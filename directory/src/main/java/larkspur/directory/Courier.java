@@ -1,13 +1,16 @@
 package larkspur.directory;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.directory.v1.Briefing;
 import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Stamp;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +30,22 @@ final class Courier {
     private final Network network;
     private final RandomGenerator random;
     private final Atlas atlas;
+    private final Supplier<Stamp> stamps;
+    private final Set<Integer> askedInThisStep = new HashSet<>();
     private final Supplier<Heartbeat> heartbeats;
     private Heartbeat lastSent = Heartbeat.getDefaultInstance();
     private @Nullable Integer leader;
     private boolean answered;
     private long dueNanos;
 
-    Courier(Loop loop, Network network, RandomGenerator random, Atlas atlas, Supplier<Heartbeat> heartbeats) {
-
+    Courier(
+            Loop loop,
+            Network network,
+            RandomGenerator random,
+            Atlas atlas,
+            Supplier<Stamp> stamps,
+            Supplier<Heartbeat> heartbeats) {
+        this.stamps = stamps;
         this.loop = loop;
         this.network = network;
         this.random = random;
@@ -86,14 +97,22 @@ final class Courier {
         send(node, DirectoryMessage.newBuilder().setHeartbeat(lastSent));
     }
 
+    /** A heartbeat out of turn, to which the node answers with its map. */
+    void ask(int node) {
+        if (askedInThisStep.add(node)) {
+            beat(node);
+        }
+    }
+
     void send(int node, DirectoryMessage.Builder message) {
         network.send(
                 node,
                 Network.Topic.DIRECTORY,
-                message.setFormat(FORMAT).setVersion(atlas.version()).build());
+                message.setFormat(FORMAT).setStamp(stamps.get()).build());
     }
 
     private void step() {
+        askedInThisStep.clear();
         if (loop.nanoTime() - dueNanos >= 0) {
             dueNanos = loop.nanoTime()
                     + heartbeatPeriod(atlas).minus(STEP.dividedBy(2)).toNanos();

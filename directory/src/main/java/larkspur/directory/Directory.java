@@ -14,6 +14,7 @@ import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Stamp;
 import larkspur.directory.v1.Verdict;
 import larkspur.platform.Network;
 import larkspur.replication.GroupId;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Directory {
     public static final GroupId GROUP = new GroupId("directory", 0);
+
+    static final String NO_CLUSTER =
+            "This node's data folder belongs to no cluster, and no node of one has answered. If the"
+                    + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
+                    + " cluster, run `larkspur init` on one founder's folder, once.";
 
     /** How a command ended. */
     public sealed interface Outcome {}
@@ -44,11 +50,15 @@ public final class Directory {
     private final Resident self;
     private final Stores stores;
     private final Atlas atlas;
+    private final Vetting vetting;
     private final Courier courier;
     private final Petitions petitions;
     private final Inquiry inquiry;
     private BiFunction<GroupId, Store, Store.Leader> onLeading = (group, _) -> {
         throw new IllegalStateException(group + " was opened before the start");
+    };
+    private Consumer<String> abandoned = reason -> {
+        throw new IllegalStateException(reason);
     };
     private @Nullable Keeper keeper;
 
@@ -57,19 +67,51 @@ public final class Directory {
         this.self = self;
         this.stores = stores;
         this.atlas = new Atlas(founding);
-        atlas.apply(MapFile.load(self.disk()));
-        this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, this::heartbeat);
+        News stored = MapFile.load(self.disk());
+        atlas.identify(stored.getCluster());
+        atlas.apply(stored);
+        this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
+        this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, vetting::stamp, this::heartbeat);
         this.petitions = new Petitions(self.loop(), self.random(), atlas, courier);
-        this.inquiry = new Inquiry(self.loop(), atlas, courier, stores);
+        this.inquiry = new Inquiry(
+                self.loop(),
+                atlas,
+                courier,
+                vetting,
+                stores,
+                self.node(),
+                () -> atlas.identify(ClusterId.load(self.disk())));
     }
 
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
+        stores.screenGates(
+                () -> vetting.stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
+        inquiry.start();
         follow(atlas.seats(), atlas.berths());
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
         courier.start();
-        inquiry.start(self.node());
+    }
+
+    /** Sets the one listener that hears, in sentences, that this node's folder is not of the cluster in use. It must end the process. */
+    public void onAbandoned(Consumer<String> listener) {
+        abandoned = listener;
+    }
+
+    /** Whether this node has heard of a working directory since it started, and has the map that stood then. */
+    public boolean isConfirmed() {
+        return vetting.isConfirmed();
+    }
+
+    /** Why this node can't know that it holds all the replicas that it should. */
+    public Optional<String> doubt() {
+        return isConfirmed()
+                ? Optional.empty()
+                : Optional.of(
+                        atlas.hasCluster()
+                                ? "Since it started, this node has heard from nobody whose map is known to be current."
+                                : NO_CLUSTER);
     }
 
     /** This node's map, which changes in place. */
@@ -94,15 +136,22 @@ public final class Directory {
     }
 
     private void adopt(News news) {
-        long before = atlas.version();
-        if (!atlas.apply(news)) {
+
+        History history = atlas.history();
+        boolean applied = atlas.apply(news);
+        // An id comes only with the whole of the sender's map.
+        boolean identified = atlas.version() >= news.getVersion() && atlas.identify(news.getCluster());
+        if (!applied && !identified) {
             return;
         }
         List<Berth> changed = news.getBerthsList().stream()
-                .filter(berth -> berth.getVersion() > before)
+                .filter(berth -> berth.getVersion() > history.version())
                 .toList();
         // A replica may be deleted only once the map that says where it went will outlast a crash.
-        if (news.getSeatsCount() > 0 || changed.stream().anyMatch(this::concernsThisNode)) {
+        if (identified
+                || news.getErasCount() > 0
+                || news.getSeatsCount() > 0
+                || changed.stream().anyMatch(this::concernsThisNode)) {
             MapFile.save(self.disk(), atlas.since(0));
         }
         follow(news.getSeatsList(), changed);
@@ -137,6 +186,16 @@ public final class Directory {
     private Store.Leader lead(Store store) {
         Keeper.Audience audience = new Keeper.Audience() {
             @Override
+            public void confirm(News map) {
+                if (History.of(map).isApartFrom(atlas.history())) {
+                    abandoned.accept(atlas.history().conflictWith(map.getCluster()));
+                    return;
+                }
+                Directory.this.adopt(map);
+                vetting.confirm();
+            }
+
+            @Override
             public void adopt(News news) {
                 Directory.this.adopt(news);
             }
@@ -146,7 +205,7 @@ public final class Directory {
                 Directory.this.brief(node, since);
             }
         };
-        keeper = new Keeper(atlas.founding(), store, self.loop(), audience, self.repairAfter());
+        keeper = new Keeper(atlas, store, self, audience);
         return keeper;
     }
 
@@ -172,23 +231,88 @@ public final class Directory {
             throw new InvalidProtocolBufferException("Node %d speaks directory version %d, but this node only %d"
                     .formatted(from, message.getFormat(), Courier.FORMAT));
         }
-        long version = message.getVersion();
+        Stamp stamp = message.getStamp();
+        if (message.hasAbandoned()) {
+            // A node's number may have gone to another process since.
+            if (atlas.history().relationOf(message.getAbandoned()) == History.Relation.REACHED) {
+                abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
+            }
+        } else if (!refuses(from, stamp)
+                && takeNews(
+                        from,
+                        stamp,
+                        message.hasVerdict()
+                                ? message.getVerdict().getNews()
+                                : message.getBriefing().getNews())) {
+            vetting.confirmBy(stamp);
+            inquiry.review();
+            act(from, stamp.getVersion(), message);
+        }
+    }
+
+    private boolean admitsToGates(int from, Stamp stamp) {
+        if (refuses(from, stamp)) {
+            return false;
+        }
+        vetting.confirmBy(stamp);
+        boolean admitted = vetting.admitsToGates(stamp);
+        if (!admitted) {
+            courier.ask(from);
+        }
+        return admitted;
+    }
+
+    /** Of two nodes whose maps are apart one stops, as soon as either is confirmed. */
+    private boolean refuses(int from, Stamp stamp) {
+        if (atlas.history().relationOf(stamp) != History.Relation.APART) {
+            return false;
+        }
+        vetting.noteApart(from, stamp);
+        if (Vetting.prevails(stamp, vetting.stamp())) {
+            abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
+        } else if (Vetting.prevails(vetting.stamp(), stamp)) {
+            dismiss(from, stamp);
+        }
+        return true;
+    }
+
+    private void dismiss(int node, Stamp stamp) {
+        courier.send(node, DirectoryMessage.newBuilder().setAbandoned(stamp));
+    }
+
+    /** Returns false if the message is to be dropped for the sake of its news. */
+    private boolean takeNews(int from, Stamp stamp, News news) {
+        if (news.getVersion() > atlas.version()) {
+            // A leader that has just begun an era has its own later map on the way.
+            if (leading() != null
+                    || (news.getErasCount() > 0 && History.of(news).isApartFrom(atlas.history()))) {
+                return false;
+            }
+            if (!vetting.mayFollow(from, stamp, news)) {
+                if (!stamp.hasConfirmedMillis() && vetting.isDisproved(from, news)) {
+                    vetting.noteApart(from, stamp);
+                    dismiss(from, stamp);
+                }
+                return false;
+            }
+        }
+        adopt(news);
+        return true;
+    }
+
+    private void act(int from, long version, DirectoryMessage message) {
         Keeper leading = leading();
         switch (message.getKindCase()) {
             case HEARTBEAT -> {
-                if (leading != null) {
+                if (leading != null && version <= atlas.version()) {
                     leading.hear(from, version, message.getHeartbeat());
                 }
                 brief(from, version);
-                if (version > atlas.version()) {
-                    courier.beat(from);
+                if (version > atlas.version() || !atlas.hasCluster()) {
+                    courier.ask(from);
                 }
             }
-            case BRIEFING -> {
-                adopt(message.getBriefing().getNews());
-                courier.briefed(from, version, message.getBriefing());
-                inquiry.briefed(from);
-            }
+            case BRIEFING -> courier.briefed(from, version, message.getBriefing());
             case COMMAND -> {
                 if (leading == null) {
                     brief(from, version);
@@ -204,17 +328,14 @@ public final class Directory {
                                                     .setNews(atlas.since(version)))));
                 }
             }
-            case VERDICT -> {
-                adopt(message.getVerdict().getNews());
-                petitions.take(message.getVerdict());
-            }
+            case VERDICT -> petitions.take(message.getVerdict());
             case GONE -> {
                 // It takes effect before the leader has judged it, so it is judged here too.
                 if (refusalOfGone(message.getGone()).isEmpty()) {
                     stores.presumeGone(message.getGone());
                 }
             }
-            case KIND_NOT_SET -> {}
+            case ABANDONED, KIND_NOT_SET -> {}
         }
     }
 

@@ -35,6 +35,9 @@ final class Keeper implements Store.Leader {
 
     /** How it reaches the nodes. */
     interface Audience {
+        /** Takes the directory's whole map, once it has committed in this term. */
+        void confirm(News map);
+
         /** Takes committed news into this node's own map. */
         void adopt(News news);
 
@@ -59,15 +62,20 @@ final class Keeper implements Store.Leader {
     private long seatsChangedAt;
     private boolean current = true;
 
-    Keeper(Founding founding, Store store, Loop loop, Audience audience, Duration repairAfter) {
-        this.loop = loop;
+    /** @param own this node's map */
+    Keeper(Atlas own, Store store, Resident self, Audience audience) {
+        this.loop = self.loop();
         this.store = store;
-        this.ledger = new Ledger(founding, store);
+        this.ledger = new Ledger(own.founding(), store);
         this.atlas = ledger.atlas();
         this.audience = audience;
-        this.repairAfter = repairAfter;
+        this.repairAfter = self.repairAfter();
+        boolean rowsAreBehind = atlas.history().eras().isEmpty() || own.version() > atlas.version();
+        if ((store.isColdStart() || rowsAreBehind) && !atlas.history().isApartFrom(own.history())) {
+            ledger.beginEra(own, self.random());
+        }
         News stored = atlas.since(0);
-        store.whenCommitted(() -> audience.adopt(stored));
+        store.whenCommitted(() -> audience.confirm(stored));
         loop.schedule(period(), this::review);
     }
 

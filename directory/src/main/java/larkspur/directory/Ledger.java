@@ -3,12 +3,16 @@ package larkspur.directory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
 import larkspur.platform.StorageFailure;
@@ -18,6 +22,8 @@ import larkspur.replication.Store;
 final class Ledger {
     private static final char SEATS = 'n';
     private static final char BERTHS = 'g';
+    /** One row: news with only the cluster's id and its eras. */
+    private static final char HISTORY = 'h';
 
     private final Store store;
     private final Atlas atlas;
@@ -29,7 +35,39 @@ final class Ledger {
         this.atlas = new Atlas(founding);
         read(SEATS, Seat.parser(), atlas::put);
         read(BERTHS, Berth.parser(), atlas::put);
+        read(HISTORY, News.parser(), row -> {
+            atlas.identify(row.getCluster());
+            atlas.putEras(row.getErasList());
+        });
         sealed = atlas.version();
+    }
+
+    /**
+     * Begins an era. It goes on from this node's map if that is later than the rows, as when the directory's own disks were lost
+     * or restored while other nodes kept theirs.
+     */
+    void beginEra(Atlas own, RandomGenerator random) {
+        News missed = own.since(sealed);
+        if (atlas.apply(missed)) {
+            missed.getSeatsList().forEach(this::write);
+            missed.getBerthsList().forEach(this::write);
+            sealed = atlas.version();
+        }
+        atlas.identify(own.history().cluster());
+        atlas.identify(ClusterId.drawForUpgraded(random));
+        List<Era> eras = new ArrayList<>(atlas.history().eras());
+        eras.add(Era.newBuilder()
+                .setId(random.nextLong())
+                .setStart(nextVersion())
+                .build());
+        atlas.putEras(eras);
+        store.put(
+                key(HISTORY, ""),
+                News.newBuilder()
+                        .setCluster(atlas.history().cluster())
+                        .addAllEras(eras)
+                        .build()
+                        .toByteString());
     }
 
     /** With the changes that have yet to commit. */
@@ -43,7 +81,7 @@ final class Ledger {
 
     void put(Seat.Builder changed) {
         Seat seat = changed.setVersion(nextVersion()).build();
-        store.put(key(SEATS, String.format(Locale.ROOT, "%05d", seat.getNode())), seat.toByteString());
+        write(seat);
         atlas.put(seat);
         concerned.add(seat.getNode());
     }
@@ -51,7 +89,7 @@ final class Ledger {
     void put(Berth.Builder changed) {
         Berth berth = changed.setVersion(nextVersion()).build();
         Berth old = atlas.berth(Berths.idOf(berth));
-        store.put(key(BERTHS, Berths.idOf(berth).toString()), berth.toByteString());
+        write(berth);
         atlas.put(berth);
         if (!old.getRecorded().equals(berth.getRecorded()) || old.getPlan() != berth.getPlan()) {
             concerned.addAll(Berths.nodesOf(old));
@@ -68,6 +106,14 @@ final class Ledger {
             sealed = atlas.version();
             concerned.clear();
         }
+    }
+
+    private void write(Seat seat) {
+        store.put(key(SEATS, String.format(Locale.ROOT, "%05d", seat.getNode())), seat.toByteString());
+    }
+
+    private void write(Berth berth) {
+        store.put(key(BERTHS, Berths.idOf(berth).toString()), berth.toByteString());
     }
 
     private <M> void read(char table, Parser<M> parser, Consumer<M> visitor) {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import larkspur.directory.v1.News;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
@@ -22,12 +23,25 @@ public final class MapFile {
 
     private MapFile() {}
 
+    /** Makes this the folder of a new cluster. */
+    public static void found(Disk disk, String cluster) {
+        save(disk, News.newBuilder().setCluster(cluster).build());
+    }
+
     /** Durable on return. It does nothing if a later map is there. */
     public static void save(Disk disk, News map) {
-        String name = "%019d".formatted(map.getVersion());
+        write(disk, map);
+        // After the map: a node that has its id takes part, and must not do so by the founding map.
+        if (ClusterId.givesWayTo(ClusterId.load(disk), map.getCluster())) {
+            ClusterId.save(disk, map.getCluster());
+        }
+    }
+
+    private static void write(Disk disk, News map) {
+        String name = String.format(Locale.ROOT, "%019d", map.getVersion());
         disk.delete(DRAFT);
         List<String> earlier = disk.list(FOLDER);
-        if (!earlier.isEmpty() && earlier.getLast().compareTo(name) >= 0) {
+        if (!earlier.isEmpty() && versionOf(earlier.getLast()) >= map.getVersion()) {
             return;
         }
         byte[] body = ByteString.copyFrom(new byte[] {FORMAT})
@@ -46,13 +60,35 @@ public final class MapFile {
         earlier.forEach(old -> disk.delete(FOLDER + "/" + old));
     }
 
-    /** Without a sound file the node has the founding map, as after the loss of its disk. */
-    static News load(Disk disk) {
+    /** An earlier release wrote it in the digits of the machine's language. */
+    private static long versionOf(String name) {
+        return Long.parseLong(name);
+    }
+
+    /** The folder's map, with the folder's id. Without a sound file the node has the founding map, as after the loss of its disk. */
+    public static News load(Disk disk) {
+        News map = read(disk);
+        String id = ClusterId.load(disk);
+        if (!ClusterId.agree(id, map.getCluster())) {
+            throw new StorageFailure(
+                    ("The data folder holds files of two clusters, %s and %s. Empty it, or put one whole backup in its place")
+                            .formatted(id, map.getCluster()));
+        }
+        if (ClusterId.givesWayTo(id, map.getCluster())) {
+            ClusterId.save(disk, map.getCluster());
+            return map;
+        }
+        return map.toBuilder().setCluster(id).build();
+    }
+
+    private static News read(Disk disk) {
         disk.delete(DRAFT);
         for (String name : disk.list(FOLDER).reversed()) {
             byte[] bytes;
             try (Disk.File file = disk.open(FOLDER + "/" + name)) {
                 bytes = file.read(0, Math.toIntExact(file.size()));
+            } catch (StorageFailure _) {
+                bytes = new byte[0];
             }
             byte[] body = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
             if (body.length > 0 && ByteBuffer.wrap(bytes).getInt() == Checksum.of(body)) {

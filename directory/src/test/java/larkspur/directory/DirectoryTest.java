@@ -14,12 +14,12 @@ import org.junit.jupiter.api.Test;
 class DirectoryTest {
     private static final Directory.Outcome DONE = new Directory.Done();
 
-    private static void drain(Town town, int via, int node) {
+    static void drain(Town town, int via, int node) {
         assertThat(town.submit(via, Command.newBuilder().setDrain(node))).isEqualTo(DONE);
     }
 
     /** Founded on nodes 0 to 2, and now all on 3 to 5. */
-    private static Town movedHouse(Town town) {
+    static Town movedHouse(Town town) {
         IntStream.range(3, 6).forEach(node -> town.join(0, node));
         IntStream.range(0, 3).forEach(node -> drain(town, 1, node));
         town.awaitSettledOn(3, 4, 5);
@@ -91,11 +91,13 @@ class DirectoryTest {
     void aShortAbsenceMovesNothing() {
         Town town = new Town(1, 6);
         town.awaitSettledOn(0, 1, 2, 3, 4, 5);
+        town.run(5);
+        long version = town.atlas(0).version();
         town.cluster.kill(4);
         town.run(5);
         town.cluster.start(4);
         town.run(20);
-        assertThat(town.atlas(0).version()).isZero();
+        assertThat(town.atlas(0).version()).isEqualTo(version);
     }
 
     @Test

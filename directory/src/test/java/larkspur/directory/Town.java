@@ -11,7 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
@@ -22,6 +26,7 @@ import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.replication.v1.Envelope;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.testkit.Tap;
@@ -41,15 +46,24 @@ final class Town {
     /** These nodes stay learners, as if their snapshots were huge. */
     final Set<Integer> neverCaughtUp = new HashSet<>();
 
+    /** The nodes that have stopped for their folders' sake, and why. */
+    final Map<Integer, String> stopped = new TreeMap<>();
+
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
     private final Map<GroupId, Long> committed = new HashMap<>();
 
     Town(long seed, int founders) {
+        this(seed, founders, disks -> MapFile.found(disks.apply(0), "town" + seed));
+    }
+
+    /** @param founded prepares the disks, which it gets by number */
+    Town(long seed, int founders, Consumer<IntFunction<SimulatedDisk>> founded) {
         simulation = new Simulation(seed);
         founding = new Founding(
                 IntStream.range(0, founders).mapToObj(Town::profile).toList(), SHARDS, List.of("count"), Map.of());
         cluster = new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::tapped, this::boot);
+        founded.accept(cluster::disk);
         IntStream.range(0, founders).forEach(cluster::start);
         awaitCounting();
     }
@@ -90,6 +104,10 @@ final class Town {
                         REPAIR_AFTER),
                 stores);
         directories.put(node, directory);
+        directory.onAbandoned(reason -> {
+            stopped.put(node, reason);
+            simulation.loop().execute(() -> cluster.kill(node));
+        });
         directory.start((group, store) -> new Counter(group, store, process));
     }
 
@@ -110,6 +128,28 @@ final class Town {
     void destroy(int node) {
         cluster.kill(node);
         cluster.disk(node).wipe();
+    }
+
+    Map<Integer, SimulatedDisk> backUp(Integer... nodes) {
+        return Stream.of(nodes)
+                .collect(Collectors.toMap(
+                        node -> node, node -> cluster.disk(node).backUp()));
+    }
+
+    /** Stops every node, and puts these disks back. Only the counts that commit from now on must be kept. */
+    void restore(Map<Integer, SimulatedDisk> backup) {
+        directories.keySet().forEach(cluster::kill);
+        run(5);
+        backup.forEach((node, disk) -> cluster.disk(node).restore(disk));
+        committed.clear();
+    }
+
+    Map<GroupId, Long> counts() {
+        return Map.copyOf(committed);
+    }
+
+    Directory directory(int node) {
+        return directories.get(node);
     }
 
     Atlas atlas(int node) {

@@ -18,6 +18,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import larkspur.directory.ClusterId;
+import larkspur.directory.History;
+import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Welcome;
@@ -34,7 +37,7 @@ import tools.jackson.databind.json.JsonMapper;
  * A node that joins. At each start it asks a member for its number, the settings and the map. It keeps the answer, encrypted, so
  * that it can also start when no member does. A founder only asks the others for their settings.
  */
-record Applicant(List<URI> members, Profile profile, Path dataDir, String secret) {
+record Applicant(List<URI> members, Profile profile, Path dataDir, String secret, History history) {
     private static final Logger LOG = LoggerFactory.getLogger(Applicant.class);
     private static final String FILE = "welcome";
     private static final Duration CONNECTING = Duration.ofSeconds(2);
@@ -47,7 +50,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     /** Fails now if a new node's address or secret is wrong, and changes nothing in the cluster. */
     void knock(Trust trust) throws IOException, InterruptedException {
         if (stored().isEmpty()) {
-            apply(trust, enquiry(), Optional.empty());
+            requireSameHistory(apply(trust, enquiry(), Optional.empty()));
         }
     }
 
@@ -55,11 +58,27 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
         Optional<Welcome> stored = stored();
         Application.Builder application = Application.newBuilder().setProfile(profile);
         stored.ifPresent(welcome -> application.setNode(welcome.getNode()));
-        return apply(trust, application, stored);
+        Welcome welcome = apply(trust, application, stored);
+        requireSameHistory(welcome);
+        return welcome;
     }
 
-    /** The settings of the first to answer among a few members chosen at random. It changes nothing, here or in the cluster. */
-    Optional<ClusterSettings> runningSettings(Trust trust) throws InterruptedException {
+    /** A member that is not confirmed may itself be the one on the wrong folder. */
+    void requireSameHistory(Welcome welcome) {
+        if (welcome.getConfirmed() && history.isApartFrom(History.of(welcome.getMap()))) {
+            throw new WrongFolder(history.conflictWith(welcome.getMap().getCluster()));
+        }
+    }
+
+    /** The member's map, unless it may be a leftover of a restore that would replace this folder's. */
+    News mapToTake(Welcome welcome) {
+        return welcome.getConfirmed() || history.cluster().equals(ClusterId.NONE)
+                ? welcome.getMap()
+                : News.getDefaultInstance();
+    }
+
+    /** The welcome of the first to answer among a few members chosen at random. It changes nothing, here or in the cluster. */
+    Optional<Welcome> enquire(Trust trust) throws InterruptedException {
         List<URI> shuffled = new ArrayList<>(members);
         Collections.shuffle(shuffled);
         Application application = enquiry().build();
@@ -70,7 +89,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                         .orElseThrow())
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-            return questions.isEmpty() ? Optional.empty() : Optional.of(settingsOf(threads.invokeAny(questions)));
+            return questions.isEmpty() ? Optional.empty() : Optional.of(threads.invokeAny(questions));
         } catch (ExecutionException _) {
             return Optional.empty();
         }
@@ -109,7 +128,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
             }
             if (stored.isPresent()) {
                 LOG.warn("Starting with the settings of the last start, as {}", trouble);
-                return stored.get();
+                return stored.get().toBuilder().setConfirmed(false).build();
             }
             if (round == 0) {
                 LOG.warn("Waiting to join. {}", trouble);

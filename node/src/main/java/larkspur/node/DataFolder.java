@@ -1,24 +1,80 @@
 package larkspur.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.stream.Stream;
+import larkspur.directory.ClusterId;
+import larkspur.directory.History;
+import larkspur.directory.MapFile;
 import larkspur.platform.PrivateFiles;
+import larkspur.storage.FileDisk;
 
 /** What is done with a node's folder as a whole, before its stores are opened. */
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|regions|welcome)(\\.new)?|map|storage\\.lock|log|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|storage\\.lock|log|log-damaged|log-spares|stores|rehearsal";
+
+    private static final String STORES = "stores";
 
     private DataFolder() {}
 
-    /** Whether it holds nothing of any replica. A start that was refused may have left other files. */
+    /** Whether it holds no replica of any cluster. A start that was refused, or that found no cluster, leaves other files. */
     public static boolean isEmpty(Path folder) {
-        return !Files.isDirectory(folder.resolve("log")) && !Files.isDirectory(folder.resolve("stores"));
+        return !hasId(folder) || !hasReplicas(folder);
+    }
+
+    /** Whether it was ever given to a cluster, by {@link #found} or by another node. */
+    public static boolean hasId(Path folder) {
+        return folder.resolve(ClusterId.FILE).toFile().length() > 0
+                || hasEntries(folder.resolve("map"))
+                || isFromBeforeIds(folder);
+    }
+
+    /** Makes it the first folder of a new cluster, and returns that cluster's id. A node may be waiting on it. */
+    public static String found(Path folder) throws IOException {
+        String id = ClusterId.draw(new SecureRandom());
+        Files.createDirectories(folder.resolve(STORES));
+        FileDisk.replace(folder.resolve(ClusterId.FILE), ClusterId.lineOf(id).getBytes(US_ASCII));
+        return id;
+    }
+
+    /** Reads which cluster and history it is of. */
+    static History identify(Path folder) {
+        try (FileDisk disk = new FileDisk(folder)) {
+            if (isFromBeforeIds(folder) && ClusterId.load(disk).equals(ClusterId.NONE)) {
+                ClusterId.save(disk, ClusterId.UPGRADED);
+            }
+            History history = History.of(MapFile.load(disk));
+            boolean justFounded = history.version() == 0 && Files.isDirectory(folder.resolve(STORES));
+            if (hasReplicas(folder) || justFounded) {
+                return history;
+            }
+            // Nodes that had kept only their id and map would start the cluster again with no orders.
+            disk.delete(ClusterId.FILE);
+            disk.delete("map");
+            return History.of(MapFile.load(disk));
+        }
     }
 
     static void makePrivate(Path folder) throws IOException {
         PrivateFiles.restrictContents(folder, OWN_NAMES);
+    }
+
+    private static boolean isFromBeforeIds(Path folder) {
+        return LayoutFile.isOfEarlierRelease(folder) && hasReplicas(folder);
+    }
+
+    private static boolean hasReplicas(Path folder) {
+        return Stream.of("log", "log-damaged", STORES).anyMatch(name -> hasEntries(folder.resolve(name)));
+    }
+
+    private static boolean hasEntries(Path folder) {
+        String[] names = folder.toFile().list();
+        return names != null && Stream.of(names).anyMatch(name -> !name.equals("lost+found"));
     }
 }

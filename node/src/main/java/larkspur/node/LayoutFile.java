@@ -13,14 +13,25 @@ import larkspur.storage.FileDisk;
  * cluster's log could win an election.
  */
 final class LayoutFile {
-    /** Release 0.1.0 would take sorted files for RocksDB's leftovers and delete them. It refuses a layout that starts like this. */
-    private static final String FORMAT = "a release after 0.1.0, ";
+    /**
+     * Earlier releases refuse a layout that starts like this. 0.1.0 would take sorted files for RocksDB's leftovers and delete
+     * them, and 0.2.0 would drop the cluster's id from the map.
+     */
+    private static final String FORMAT = "a release after 0.2.0, ";
 
     private LayoutFile() {}
 
+    static boolean isOfEarlierRelease(Path dataDir) {
+        try {
+            return !Files.readString(dataDir.resolve("layout")).startsWith(FORMAT);
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
     static void check(Path dataDir, String layout, String clusterSecret) throws IOException {
         String text = remembered(dataDir, "layout", FORMAT + layout);
-        String stored = text.startsWith(FORMAT) ? text.substring(FORMAT.length()) : text;
+        String stored = text.replaceFirst("^a release after 0\\.[12]\\.0, ", "");
         if (!stored.equals(layout)) {
             throw new IOException(
                     "%s belongs to '%s', but the options describe '%s'".formatted(dataDir, stored, layout));

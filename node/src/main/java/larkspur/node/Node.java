@@ -75,7 +75,7 @@ public record Node(
                 stores);
         if (directory.atlas().seats().stream()
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == Seat.State.GONE)) {
-            throw new DeclaredGone(own.id());
+            throw WrongFolder.ofGoneNode(own.id());
         }
         Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes);
         Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes);

@@ -100,14 +100,15 @@ public final class NodeCommand implements Callable<Integer> {
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings.profile()));
-            claimAsFounder(settings, security.members(), archive);
+            claimAsFounder(settings, security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             WarmUp.run(dataDir, room, warmUp);
             NodeProcess.run(settings, security, News.getDefaultInstance(), archive, feed, room);
         } else {
-            Applicant applicant = checked(
-                    () -> new Applicant(joining.members, joining.profile(tls, listen, zone()), dataDir, clusterSecret));
-            Security security = checked(() -> tls.open(applicant.profile()));
+            Profile profile = checked(() -> joining.profile(tls, listen, zone()));
+            Security security = checked(() -> tls.open(profile));
+            Applicant applicant =
+                    new Applicant(joining.members, profile, dataDir, clusterSecret, DataFolder.identify(dataDir));
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
@@ -117,28 +118,24 @@ public final class NodeCommand implements Callable<Integer> {
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
             NodeProcess.claimDataDir(settings);
             applicant.remember(welcome);
-            NodeProcess.run(settings, security, welcome.getMap(), archive, feed, room);
+            NodeProcess.run(settings, security, applicant.mapToTake(welcome), archive, feed, room);
         }
         return 0;
     }
 
-    /** Ties the data folder to the cluster, unless the archive, the folder or the other founders speak against it. */
-    private void claimAsFounder(NodeSettings settings, Trust trust, Optional<Archive.Setup> archive)
-            throws IOException, InterruptedException {
+    /** Ties the data folder to the cluster, unless the folder or the other founders speak against it. */
+    private void claimAsFounder(NodeSettings settings, Trust trust) throws IOException, InterruptedException {
         List<URI> others = new ArrayList<>(settings.cluster().nodes());
         others.remove(settings.id());
-        Applicant asker = new Applicant(others, settings.profile(), dataDir, clusterSecret);
-        if (archive.isPresent() && DataFolder.isEmpty(dataDir)) {
-            FoundingGuard.await(
-                    archive.get().vault(),
-                    () -> asker.runningSettings(trust).isPresent(),
-                    others.isEmpty() ? Duration.ZERO : FoundingGuard.PATIENCE.plus(warmUp));
-        }
+        Applicant asker =
+                new Applicant(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
+        Optional<Welcome> running = asker.enquire(trust);
+        running.ifPresent(asker::requireSameHistory);
         NodeProcess.claimDataDir(settings);
         Optional<String> refusal = new RegionsFile(dataDir)
                 .update(
                         ProviderRegions.of(settings.cluster()),
-                        () -> asker.runningSettings(trust).map(ProviderRegions::of));
+                        () -> running.map(Applicant::settingsOf).map(ProviderRegions::of));
         if (refusal.isPresent()) {
             throw new ParameterException(spec.commandLine(), refusal.get());
         }

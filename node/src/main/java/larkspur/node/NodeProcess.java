@@ -107,7 +107,9 @@ final class NodeProcess {
         DiskStores folder =
                 new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits());
         Stores stores = folder.stores();
-        MapFile.save(folder.disk(), map);
+        if (!map.equals(News.getDefaultInstance())) {
+            MapFile.save(folder.disk(), map);
+        }
         Node node = Node.start(
                 settings,
                 new Surroundings(
@@ -130,6 +132,9 @@ final class NodeProcess {
                         room::isFilling),
                 archive,
                 feed);
+        network.belongTo(new ClusterTerms(node.directory().atlas()));
+        node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
+        new FolderWatch(settings.dataDir()).start(reason -> halt(reason, NettyLoop.EXIT_INTERNAL_ERROR));
         List<Seat> seats = node.directory().atlas().seats();
         network.locateOthers(
                 id -> id < seats.size() ? peer(seats.get(id).getProfile().getPeer()) : null);
@@ -171,10 +176,14 @@ final class NodeProcess {
 
     /** Nothing is handed over, since peers no longer hear this process. A restart would only stop the other one. */
     private static void stopAsDuplicate(String evidence) {
-        LOG.error(
-                "Stopping: {}. Only one process may run as a node. To go on with this one, stop the other first",
-                evidence);
-        Runtime.getRuntime().halt(DeclaredGone.EXIT_CODE);
+        halt(
+                evidence + ". Only one process may run as a node. To go on with this one, stop the other first",
+                WrongFolder.EXIT_CODE);
+    }
+
+    private static void halt(String reason, int exitCode) {
+        LOG.error("Stopping: {}", reason);
+        Runtime.getRuntime().halt(exitCode);
     }
 
     private static void stop(NettyLoop loop, Running running) {

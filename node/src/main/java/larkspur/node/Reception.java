@@ -58,6 +58,8 @@ record Reception(NodeSettings settings, String clusterJson, Directory directory,
                     text(409, "--url must be the new node's own, and " + url + " is node " + settings.id() + "'s."));
         } else if (application.hasNode()) {
             exchange.respond(welcome(application.getNode()));
+        } else if (!directory.atlas().hasCluster()) {
+            exchange.respond(text(503, "Its data folder belongs to no cluster yet."));
         } else if (seat.isPresent()) {
             // It has lost its disk, and the directory may be waiting for it. A drain that was ordered goes on.
             exchange.respond(welcome(seat.get().getNode()));
@@ -83,6 +85,7 @@ record Reception(NodeSettings settings, String clusterJson, Directory directory,
                 .setNode(node)
                 .setSettings(clusterJson)
                 .setMap(directory.atlas().since(0))
+                .setConfirmed(directory.isConfirmed())
                 .build();
         return HttpResponse.of(
                 200,

@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
+import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
@@ -133,6 +134,7 @@ final class Rehearsal {
         DiskStores stores =
                 new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, LIMITS);
         folders.add(stores);
+        MapFile.found(stores.disk(), FOLDER);
         Node node = Node.start(
                 settings,
                 new Surroundings(settings.id(), loop, loop.ticker(), network, InstantSource.system(), random),

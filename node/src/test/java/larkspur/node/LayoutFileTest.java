@@ -39,7 +39,7 @@ class LayoutFileTest {
 
         LayoutFile.check(folder, "node 0", "secret");
         LayoutFile.check(folder, "node 0", "secret");
-        assertThat(folder.resolve("layout")).hasContent("a release after 0.1.0, node 0");
+        assertThat(folder.resolve("layout")).hasContent("a release after 0.2.0, node 0");
     }
 
     @Test

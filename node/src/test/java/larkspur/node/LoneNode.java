@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Keys;
 import larkspur.directory.Directory;
+import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -81,7 +82,7 @@ final class LoneNode {
                                     settings(poisonCustomer, backlogLimit),
                                     surroundings(process),
                                     holding(rows, stores),
-                                    new SimulatedDisk(simulation.newRandom()),
+                                    foundedDisk(),
                                     List.of(client),
                                     List.of(client),
                                     new Strain(() -> false, 0, () -> false, () -> false),
@@ -174,6 +175,12 @@ final class LoneNode {
     }
 
     /** The addresses and the folder are only labels: nothing opens them. */
+    private SimulatedDisk foundedDisk() {
+        SimulatedDisk disk = new SimulatedDisk(simulation.newRandom());
+        MapFile.found(disk, "lone");
+        return disk;
+    }
+
     private static NodeSettings settings(Optional<String> poisonCustomer, int backlogLimit) {
         URI nowhere = URI.create("http://node.invalid:8080");
         ClusterSettings cluster = new ClusterSettings(

@@ -1,9 +1,11 @@
 package larkspur.replication;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.replication.v1.Envelope;
@@ -27,6 +29,7 @@ final class GroupCommit {
     private final List<Held> held = new ArrayList<>();
     private final Set<Replica> touched = new LinkedHashSet<>();
     private List<Replica> sealed = List.of();
+    private Supplier<ByteString> stamp = ByteString::empty;
 
     GroupCommit(Ticker ticker, Network network, SharedLog log) {
         this.network = network;
@@ -37,7 +40,14 @@ final class GroupCommit {
         this.applying = ticker.job(Ticker.Phase.APPLY, this::apply);
     }
 
+    void stampGateMessages(Supplier<ByteString> stamp) {
+        this.stamp = stamp;
+    }
+
     void send(int node, String store, Envelope.Builder message) {
+        if (message.hasAsk() || message.hasAnswer()) {
+            message.setStamp(stamp.get());
+        }
         held.add(new Held(node, message.setVersion(WIRE_VERSION).setStore(store).build()));
         committing.request();
     }

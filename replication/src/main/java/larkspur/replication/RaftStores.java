@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Membership;
@@ -47,6 +48,7 @@ public final class RaftStores implements Stores {
     private final Set<Integer> goneForGood = new HashSet<>();
     private final List<HandOver> handOvers = new ArrayList<>();
     private List<Integer> awaited = List.of();
+    private Screen screen = (_, _) -> true;
 
     /** Recovers the log, which blocks. */
     public RaftStores(Machine machine, Limits limits) {
@@ -125,6 +127,12 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public void screenGates(Supplier<ByteString> stamp, Screen screen) {
+        host.commit.stampGateMessages(stamp);
+        this.screen = screen;
+    }
+
+    @Override
     public @Nullable Leadership leadership(GroupId id) {
         Replica replica = replicas.get(id);
         return replica == null ? null : replica.leadership();
@@ -153,6 +161,9 @@ public final class RaftStores implements Stores {
         }
         Replica replica = byName.get(message.getStore());
         if (from == host.machine.node() || goneForGood.contains(from)) {
+            return;
+        }
+        if ((message.hasAsk() || message.hasAnswer()) && !screen.admits(from, message.getStamp())) {
             return;
         }
         host.gone.remove(from);

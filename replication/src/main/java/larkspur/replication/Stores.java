@@ -1,7 +1,10 @@
 package larkspur.replication;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import larkspur.replication.v1.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,9 @@ public interface Stores {
     /** While they are held, replicas that have just started answer their peers, but take no part. */
     void holdGates(boolean held);
 
+    /** From now on the start gates' questions and answers carry the sender's stamp, and are heard only if the screen admits it. */
+    void screenGates(Supplier<ByteString> stamp, Screen screen);
+
     /** Who this node's replica believes leads, or null if it knows of none or this node has no such replica. */
     @Nullable
     Leadership leadership(GroupId id);
@@ -32,6 +38,11 @@ public interface Stores {
 
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);
+
+    /** Judges another node by its stamp. */
+    interface Screen {
+        boolean admits(int node, ByteString stamp) throws InvalidProtocolBufferException;
+    }
 
     /** A leader and its term. Of two, the one with the higher term is newer. */
     record Leadership(int node, int term) {}

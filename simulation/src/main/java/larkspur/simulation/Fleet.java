@@ -111,6 +111,7 @@ final class Fleet {
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.leaders = new Leaders(plan, plant, poison, story, cues);
         this.cluster = new SimulatedCluster(simulation, plan.storage(), this::planted, this::boot);
+        MapFile.found(cluster.disk(0), "simulated");
         for (int node = 0; node < plan.zones().size(); node++) {
             add(node, NodeSettings.founder(settings, node, plan.zones().get(node)), News.getDefaultInstance());
         }
@@ -288,7 +289,9 @@ final class Fleet {
                 (to, topic, message) -> topic == Network.Topic.DIRECTORY && (isKeptFromNews(node) || isKeptFromNews(to))
                         ? null
                         : message);
-        MapFile.save(cluster.disk(node), host.welcome);
+        if (host.welcome.getVersion() > 0) {
+            MapFile.save(cluster.disk(node), host.welcome);
+        }
         host.node = Node.start(
                 new NodeSettings(
                         node,

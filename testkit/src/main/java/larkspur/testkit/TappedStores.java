@@ -1,6 +1,8 @@
 package larkspur.testkit;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.Supplier;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,11 @@ public abstract class TappedStores implements Stores {
     @Override
     public void holdGates(boolean held) {
         real.holdGates(held);
+    }
+
+    @Override
+    public void screenGates(Supplier<ByteString> stamp, Screen screen) {
+        real.screenGates(stamp, screen);
     }
 
     @Override

@@ -24,6 +24,7 @@ final class Credentials {
     private final Hello identity;
     private final Mac mac;
     private final @Nullable Terms terms;
+    private @Nullable Terms cluster;
 
     Credentials(int self, Instant started, String fingerprint, @Nullable Terms terms, String secret) {
         this.terms = terms;
@@ -42,10 +43,17 @@ final class Credentials {
         }
     }
 
+    void belongTo(Terms cluster) {
+        this.cluster = cluster;
+    }
+
     Hello newHello() {
         byte[] nonce = new byte[NONCE_BYTES];
         random.nextBytes(nonce);
-        return identity.toBuilder().setNonce(ByteString.copyFrom(nonce)).build();
+        return identity.toBuilder()
+                .setCluster(cluster == null ? "" : cluster.text())
+                .setNonce(ByteString.copyFrom(nonce))
+                .build();
     }
 
     void checkCluster(Hello other) throws ProtocolException {
@@ -53,8 +61,13 @@ final class Credentials {
             throw new ProtocolException("its cluster fingerprint is \"%s\", and this node's \"%s\""
                     .formatted(other.getFingerprint().replaceAll("\\p{C}", "?"), identity.getFingerprint()));
         }
-        if (terms != null && !other.getTerms().isEmpty()) {
-            Optional<String> objection = terms.objectionTo(other.getTerms());
+        require(cluster, other.getCluster());
+        require(terms, other.getTerms());
+    }
+
+    private static void require(@Nullable Terms own, String other) throws ProtocolException {
+        if (own != null && !other.isEmpty()) {
+            Optional<String> objection = own.objectionTo(other);
             if (objection.isPresent()) {
                 throw new ProtocolException(objection.get());
             }

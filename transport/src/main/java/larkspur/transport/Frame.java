@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 record Frame(int type, byte[] payload) {
     /**
      * Raise it whenever a node could not understand a message or a log entry of the release before. Such nodes then refuse each
-     * other at the first frame, before either has been sent anything that would halt it. Release 0.1.0 speaks version 1.
+     * other at the first frame, before either has been sent anything that would halt it. Release 0.1.0 speaks version 1,
+     * and 0.2.0 version 2.
      */
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     static final int MAX_PAYLOAD_BYTES = Network.MOST_MESSAGE_BYTES;
 

@@ -36,7 +36,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private static final Duration SHORTEST_POLLING_PERIOD = Duration.ofMillis(6);
 
     private static final int LAG_SMOOTHING = 8;
-    private static final int EXIT_INTERNAL_ERROR = 70;
+    public static final int EXIT_INTERNAL_ERROR = 70;
 
     private final EventLoopGroup group;
     private final EventLoop thread;

@@ -132,6 +132,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
         unreachable = listener;
     }
 
+    /** From now on it tells each peer which cluster it is of, and refuses those of another. */
+    public void belongTo(Terms cluster) {
+        credentials.belongTo(cluster);
+    }
+
     /** Sets the one listener that hears, in a sentence, that a later process runs as this node. It must end this process. */
     public void onDuplicate(Consumer<String> listener) {
         duplicate = listener;

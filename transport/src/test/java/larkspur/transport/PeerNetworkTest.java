@@ -218,8 +218,8 @@ class PeerNetworkTest {
         assertRefused(frame, "wrong checksum");
         frame[3] = 1;
         assertRefused(frame, "a frame of over 65536 bytes");
-        frame[1] = 3;
-        assertRefused(frame, "it runs a later release (protocol version 3, and this node version 2)");
+        frame[1] = 4;
+        assertRefused(frame, "it runs a later release (protocol version 4, and this node version 3)");
         assertThat(heard).isEmpty();
     }
 
@@ -229,12 +229,12 @@ class PeerNetworkTest {
             addresses = List.of(addresses.getFirst(), address(earlier));
             send(start(0), 1, "an entry that it could not apply");
             try (Socket socket = earlier.accept()) {
-                assertThat(socket.getInputStream().readNBytes(2)).containsExactly('L', 2);
+                assertThat(socket.getInputStream().readNBytes(2)).containsExactly('L', 3);
                 byte[] hello =
                         Frame.encode(Frame.HELLO, new Credentials(1, NOON, "three nodes", null, "secret").newHello());
-                hello[1] = 1;
+                hello[1] = 2;
                 socket.getOutputStream().write(hello);
-                awaitLog("Refused node 1: it runs an earlier release (protocol version 1, and this node version 2)."
+                awaitLog("Refused node 1: it runs an earlier release (protocol version 2, and this node version 3)."
                         + " The two can't work together: stop all nodes, and upgrade them together");
             }
         }
@@ -243,7 +243,7 @@ class PeerNetworkTest {
     @Test
     void keepsItsWireFormat() {
         assertThat(HexFormat.of().formatHex(Frame.encode(Topic.SAGA.number, StringValue.of("hi"))))
-                .isEqualTo("4c020200000004" + "37e01517" + "0a026869");
+                .isEqualTo("4c030200000004" + "37e01517" + "0a026869");
     }
 
     private void assertRefused(byte[] bytes, String why) throws IOException {

@@ -1,0 +1,162 @@
+package larkspur.directory;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.News;
+import larkspur.directory.v1.Stamp;
+import larkspur.platform.Loop;
+import larkspur.replication.GroupId;
+import larkspur.replication.Memberships;
+import larkspur.replication.Stores;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whose map a node follows. A node that starts can't tell whether its own disk is old, so that a later map is the truth,
+ * or all nodes were restored, so that a later map is a leftover. It is <i>confirmed</i> once a working directory stands behind
+ * its map. After a cold start that directory has begun an era, by which every leftover is known from then on.
+ */
+final class Vetting {
+    private static final Logger LOG = LoggerFactory.getLogger(Vetting.class);
+    /** Time for the nodes of a backup to be started one by one. Until then their own directory may yet confirm them. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    /** Far longer than a leader that has been deposed goes on believing that it leads. */
+    private static final Duration PROOF = Duration.ofSeconds(10);
+
+    private final Loop loop;
+    private final Atlas atlas;
+    private final Stores stores;
+    private final int self;
+    private final long startedNanos;
+    private final Map<Integer, Long> contradictedSinceNanos = new HashMap<>();
+    private final Set<Integer> refused = new HashSet<>();
+    private @Nullable Long confirmedNanos;
+
+    Vetting(Loop loop, Atlas atlas, Stores stores, int self) {
+        this.loop = loop;
+        this.atlas = atlas;
+        this.stores = stores;
+        this.self = self;
+        this.startedNanos = loop.nanoTime();
+    }
+
+    boolean isConfirmed() {
+        return confirmedNanos != null;
+    }
+
+    Stamp stamp() {
+        Stamp.Builder stamp = atlas.history().stamp();
+        if (confirmedNanos != null) {
+            stamp.setConfirmedMillis(
+                    Duration.ofNanos(loop.nanoTime() - confirmedNanos).toMillis());
+        }
+        return stamp.build();
+    }
+
+    /** This node leads the directory, and its map shows all that the directory has committed. */
+    void confirm() {
+        if (confirmedNanos == null) {
+            confirmedNanos = loop.nanoTime();
+        }
+    }
+
+    /** Takes the word of a confirmed node whose map this one has reached. Its age passes on, and so outlasts restarts. */
+    void confirmBy(Stamp other) {
+        if (confirmedNanos == null
+                && other.hasConfirmedMillis()
+                && atlas.hasCluster()
+                && atlas.history().relationOf(other) == History.Relation.REACHED) {
+            confirmedNanos = loop.nanoTime()
+                    - Duration.ofMillis(other.getConfirmedMillis()).toNanos();
+        }
+    }
+
+    /** Of two histories that are apart, the one that has been in use for longer goes on. */
+    static boolean prevails(Stamp one, Stamp other) {
+        return one.hasConfirmedMillis()
+                && (!other.hasConfirmedMillis() || one.getConfirmedMillis() > other.getConfirmedMillis());
+    }
+
+    void noteApart(int node, Stamp other) {
+        if (refused.add(node)) {
+            LOG.error(
+                    "Refused node {}: its data folder is of {}",
+                    node,
+                    ClusterId.agree(atlas.history().cluster(), other.getCluster())
+                            ? "a history that has parted from this node's, as after a restore that left one of them out"
+                            : "the cluster " + other.getCluster() + ", and this node's of "
+                                    + atlas.history().cluster());
+        }
+    }
+
+    /** A start gate's answer passes memberships on, so it is taken only from a node whose map is known to be no leftover. */
+    boolean admitsToGates(Stamp other) {
+        History own = atlas.history();
+        return atlas.hasCluster()
+                && switch (own.relationOf(other)) {
+                    case REACHED -> true;
+                    case AHEAD -> isConfirmed() && other.getEra().equals(own.era());
+                    case APART -> false;
+                };
+    }
+
+    /** Whether to take a later map, of which these are the news. */
+    boolean mayFollow(int node, Stamp other, News news) {
+        if (isConfirmed() || !atlas.hasCluster()) {
+            return true;
+        }
+        // A backup has every node that held a replica then. Any other may have been left out of the restore.
+        boolean holder = holdsAnything(node, atlas.berths().stream());
+        if (other.hasConfirmedMillis()) {
+            return holder || contradicting(news).findAny().isEmpty();
+        }
+        // If its map were true, the nodes that it names would have it too.
+        if (!holdsAnything(node, berthsAfter(news))) {
+            if (holder && loop.nanoTime() - startedNanos > PROOF.toNanos() && refused.add(node)) {
+                LOG.error(
+                        "Refused node {}: its map is later than this node's, and says that it was drained. If the nodes were restored from a backup, put its folder back too, or empty it",
+                        node);
+            }
+            return false;
+        }
+        return contradicting(news).findAny().isEmpty()
+                && (holder || loop.nanoTime() - startedNanos > PATIENCE.toNanos());
+    }
+
+    private static boolean holdsAnything(int node, Stream<Berth> berths) {
+        return berths.anyMatch(berth -> Berths.nodesNeededBy(berth).contains(node));
+    }
+
+    private Stream<Berth> berthsAfter(News news) {
+        Set<GroupId> changed = news.getBerthsList().stream().map(Berths::idOf).collect(Collectors.toSet());
+        return Stream.concat(
+                news.getBerthsList().stream(),
+                atlas.berths().stream().filter(berth -> !changed.contains(Berths.idOf(berth))));
+    }
+
+    /** Whether a node's map has gone on recording a change of members that a group under this node's lead never made. */
+    boolean isDisproved(int node, News news) {
+        if (contradicting(news).noneMatch(leader -> leader.node() == self)) {
+            contradictedSinceNanos.remove(node);
+            return false;
+        }
+        return loop.nanoTime() - contradictedSinceNanos.computeIfAbsent(node, _ -> loop.nanoTime()) > PROOF.toNanos();
+    }
+
+    /** The leaders of this node's working groups whose members have, by these news, since changed. */
+    private Stream<Stores.Leadership> contradicting(News news) {
+        return stores.status().stream()
+                .filter(replica -> replica.ready()
+                        && news.getBerthsList().stream()
+                                .anyMatch(berth -> Berths.idOf(berth).equals(replica.id())
+                                        && Memberships.isLater(berth.getRecorded(), replica.members())))
+                .flatMap(replica -> Stream.ofNullable(replica.leadership()));
+    }
+}

@@ -1,0 +1,166 @@
+package larkspur.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import larkspur.directory.v1.Seat;
+import larkspur.replication.Stores;
+import larkspur.testkit.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Folders that are empty, of another cluster, or left out of a restore. */
+class IdentityTest {
+    private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+
+    private static void assertNoneTakesPart(Town town, List<Integer> nodes) {
+        assertThat(nodes)
+                .allSatisfy(
+                        node -> assertThat(town.cluster.stores(node).status()).noneMatch(Stores.ReplicaStatus::ready));
+    }
+
+    private static String clusterOf(Town town, int node) {
+        return town.atlas(node).history().cluster();
+    }
+
+    @Test
+    void foundersThatAllLostTheirDisksFoundNothing() {
+        Town town = new Town(1, 3);
+        Map<Integer, SimulatedDisk> backup = town.backUp(0);
+        FOUNDERS.forEach(town::destroy);
+        for (int start = 0; start < 2; start++) {
+            FOUNDERS.forEach(town.cluster::start);
+            town.run(120);
+            assertNoneTakesPart(town, FOUNDERS);
+            assertThat(town.directory(0).doubt())
+                    .hasValueSatisfying(doubt -> assertThat(doubt).contains("larkspur init"));
+            FOUNDERS.forEach(town.cluster::kill);
+        }
+        town.restore(backup);
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    @Test
+    void drainedFoundersOnEmptyDisksServeNoSecondCluster() {
+        Town town = DirectoryTest.movedHouse(new Town(1, 3));
+        FOUNDERS.forEach(town::destroy);
+        town.run(5);
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(120);
+        assertNoneTakesPart(town, FOUNDERS);
+        town.awaitCounting();
+    }
+
+    @Test
+    void aFounderOnAnEmptyDiskLearnsItsClusterFromNodesThatJoined() {
+        Town town = new Town(1, 3);
+        List.of(3, 4).forEach(node -> town.join(0, node));
+        List.of(1, 2).forEach(node -> DirectoryTest.drain(town, 0, node));
+        town.awaitSettledOn(0, 3, 4);
+        FOUNDERS.forEach(town::destroy);
+        town.cluster.start(0);
+        town.awaitSettledOn(0, 3, 4);
+        assertThat(ClusterId.load(town.cluster.disk(0))).isEqualTo(clusterOf(town, 3));
+    }
+
+    @Test
+    void aNodeOnAnotherClustersDiskStopsAndItsLongerLogCountsForNothing() {
+        Town other = new Town(2, 3);
+        other.run(30);
+        Town town = new Town(1, 3);
+        town.cluster.kill(2);
+        town.cluster.disk(2).restore(other.cluster.disk(2).backUp());
+        town.cluster.start(2);
+        town.run(10);
+        assertThat(town.stopped).containsOnlyKeys(2);
+        assertThat(town.stopped.get(2)).contains("town1", "town2");
+        town.awaitCounting();
+    }
+
+    @Test
+    void aClusterFromBeforeIdsDrawsOneAndEveryFolderKeepsIt() {
+        Town town = new Town(
+                1,
+                4,
+                disks -> IntStream.range(0, 4).forEach(node -> ClusterId.save(disks.apply(node), ClusterId.UPGRADED)));
+        town.run(5);
+        assertThat(clusterOf(town, 0)).matches("upgraded-\\p{XDigit}{16}");
+        assertThat(List.of(0, 1, 2, 3))
+                .allMatch(node -> ClusterId.load(town.cluster.disk(node)).equals(clusterOf(town, 0)));
+    }
+
+    @Test
+    void theIdOutlastsDamageToItsFile() {
+        Town town = new Town(1, 1);
+        town.cluster.kill(0);
+        town.cluster.disk(0).flipBit(ClusterId.FILE, 2);
+        town.cluster.start(0);
+        town.awaitCounting();
+        assertThat(ClusterId.load(town.cluster.disk(0))).isEqualTo("town1");
+    }
+
+    /** The nodes that joined start this many seconds after the founders, or before them. */
+    @ParameterizedTest
+    @ValueSource(ints = {-20, 0, 1, 20})
+    void nodesThatJoinedAfterTheBackupStopAndTheRestoredClusterGoesOn(int delay) {
+        for (List<Integer> joiners : List.of(List.of(3), List.of(3, 4))) {
+            Town town = new Town(1, 3);
+            Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
+            joiners.forEach(node -> town.join(0, node));
+            town.awaitSettledOn(IntStream.range(0, 3 + joiners.size()).boxed().toArray(Integer[]::new));
+            town.restore(backup);
+            (delay < 0 ? joiners : FOUNDERS).forEach(town.cluster::start);
+            town.run(Math.abs(delay));
+            (delay < 0 ? FOUNDERS : joiners).forEach(town.cluster::start);
+            town.run(30);
+            assertThat(town.stopped.keySet()).containsExactlyElementsOf(joiners);
+            town.awaitSettledOn(0, 1, 2);
+        }
+    }
+
+    @Test
+    void aLeftoverIsStillKnownAfterTheRestoredClusterHasRestartedAndGrown() {
+        Town town = new Town(1, 3);
+        Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
+        DirectoryTest.movedHouse(town).restore(backup);
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+        town.cluster.disk(3).wipe();
+        town.join(0, 3);
+        town.awaitSettledOn(0, 1, 2, 3);
+        List.of(0, 1, 2, 3).forEach(town.cluster::kill);
+        IntStream.range(0, 6).forEach(town.cluster::start);
+        town.run(30);
+        assertThat(town.stopped).containsOnlyKeys(4, 5);
+        town.awaitSettledOn(0, 1, 2, 3);
+    }
+
+    /** Its later folder holds nothing but a map. It is emptied once it has been refused. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aNodeThatWasDrainedAfterTheBackupCostsNothingThatCommitsAfterTheRestore(int drained) {
+        Town town = new Town(1, 4);
+        town.awaitSettledOn(0, 1, 2, 3);
+        Integer[] others =
+                IntStream.range(0, 4).filter(node -> node != drained).boxed().toArray(Integer[]::new);
+        Map<Integer, SimulatedDisk> backup = town.backUp(others);
+        DirectoryTest.drain(town, others[0], drained);
+        town.awaitSettledOn(others);
+        town.restore(backup);
+        List.of(others).forEach(town.cluster::start);
+        town.run(10);
+        town.cluster.start(drained);
+        town.run(120);
+        assertThat(town.stopped.keySet()).isSubsetOf(drained);
+        assertThat(others).allMatch(node -> town.atlas(node).stateOf(drained) != Seat.State.DRAINING);
+        town.cluster.kill(drained);
+        town.cluster.disk(drained).wipe();
+        town.cluster.start(drained);
+        town.run(10);
+        town.awaitSettledOn(0, 1, 2, 3);
+    }
+}

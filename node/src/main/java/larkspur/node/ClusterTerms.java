@@ -1,0 +1,21 @@
+package larkspur.node;
+
+import java.util.Optional;
+import larkspur.directory.Atlas;
+import larkspur.directory.ClusterId;
+import larkspur.transport.Terms;
+
+/** The id of a node's cluster, as its peers are told it. A node on an empty folder learns it while it runs. */
+record ClusterTerms(Atlas atlas) implements Terms {
+    @Override
+    public String text() {
+        return atlas.history().cluster();
+    }
+
+    @Override
+    public Optional<String> objectionTo(String other) {
+        return ClusterId.agree(text(), other)
+                ? Optional.empty()
+                : Optional.of("its data folder belongs to another cluster than this node's, " + text());
+    }
+}

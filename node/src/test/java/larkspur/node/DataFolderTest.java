@@ -1,0 +1,63 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import larkspur.archive.FolderVault;
+import larkspur.directory.ClusterId;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+    @TempDir
+    Path folder;
+
+    private void writeLog() throws IOException {
+        Files.writeString(Files.createDirectories(folder.resolve("log")).resolve("1"), "entries");
+    }
+
+    @Test
+    void aFoundedFolderKeepsItsIdUntilAllItsReplicasAreGone() throws IOException {
+        String id = DataFolder.found(folder);
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(id);
+        Files.delete(folder.resolve("stores"));
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
+    }
+
+    @Test
+    void onlyAFolderThatAnEarlierReleaseWroteMayStartWithoutAnId() throws IOException {
+        writeLog();
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
+        LayoutFile.check(folder, "node 0", "secret");
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+        LayoutFile.check(folder, "node 0", "secret");
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+    }
+
+    @Test
+    void aWatchNoticesThatTheLogIsGone() throws IOException {
+        writeLog();
+        FolderWatch watch = new FolderWatch(folder);
+        assertThat(watch.isIntact()).isTrue();
+        Files.move(folder.resolve("log"), folder.resolve("elsewhere"));
+        writeLog();
+        assertThat(watch.isIntact()).isFalse();
+    }
+
+    @Test
+    void anArchiveThatIsUsedOrCannotBeListedForbidsANewCluster() throws IOException {
+        Files.createDirectory(folder.resolve("lost+found"));
+        assertThatCode(() -> InitCommand.requireUnused(new FolderVault(folder))).doesNotThrowAnyException();
+        Files.createDirectory(folder.resolve("0123456789abcdef"));
+        assertThatThrownBy(() -> InitCommand.requireUnused(new FolderVault(folder)))
+                .hasMessageContainingAll("0123456789abcdef", "backup", "empty folder or prefix");
+        assertThatThrownBy(() -> InitCommand.requireUnused(new FolderVault(folder.resolve("unmounted"))))
+                .hasMessageContaining("can't be listed");
+    }
+}
