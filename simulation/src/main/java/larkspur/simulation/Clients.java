@@ -107,6 +107,13 @@ final class Clients {
 
     /** Any other request of an operator's. The callback gets null unless it succeeded. */
     void operate(String method, String target, String json, Consumer<@Nullable JsonNode> then) {
+        if (method.equals("POST") && target.equals("/v1/replays")) {
+            // A job names no order, and may run although its answer is lost.
+            acceptedReplays.add(Exchange.newBuilder()
+                    .setSentMicros(story.micros())
+                    .setAnsweredMicros(story.micros())
+                    .build());
+        }
         send(
                 dice.pick(fleet.inService()),
                 HttpRequest.of(method, target, OPERATOR, json.getBytes(StandardCharsets.UTF_8)),

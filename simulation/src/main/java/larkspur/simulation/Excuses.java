@@ -35,10 +35,11 @@ record Excuses(Plan plan, Backups backups, List<Exchange> replays) {
 
     private boolean followsForgottenReplay(Effect hold) {
         return replays.stream()
-                .anyMatch(
-                        replay -> replay.getOrders(0).getId().equals(hold.made().getOrder())
-                                && backups.areForgottenTogether(replay.getAnsweredMicros(), hold.fromMicros())
-                                && replay.getSentMicros() < hold.fromMicros());
+                .anyMatch(replay -> replay.getOrdersList().stream()
+                                .allMatch(order ->
+                                        order.getId().equals(hold.made().getOrder()))
+                        && backups.areForgottenTogether(replay.getAnsweredMicros(), hold.fromMicros())
+                        && replay.getSentMicros() < hold.fromMicros());
     }
 
     /** A slow booking executed after the hold's end, and the order was not confirmed on that hold. */
