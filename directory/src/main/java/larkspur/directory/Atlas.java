@@ -107,7 +107,7 @@ public final class Atlas {
         return isNew;
     }
 
-    /** @param all or none */
+    /** Takes all of them, or none. */
     void putEras(List<Era> all) {
         if (!all.isEmpty()) {
             eras = List.copyOf(all);

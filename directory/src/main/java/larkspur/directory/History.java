@@ -22,7 +22,7 @@ public record History(String cluster, List<Era> eras, long version) {
         APART
     }
 
-    /** @param map a whole one */
+    /** Of a whole map. */
     public static History of(News map) {
         return new History(map.getCluster(), map.getErasList(), map.getVersion());
     }
