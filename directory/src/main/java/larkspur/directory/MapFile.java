@@ -71,7 +71,7 @@ public final class MapFile {
         String id = ClusterId.load(disk);
         if (!ClusterId.agree(id, map.getCluster())) {
             throw new StorageFailure(
-                    ("The data folder holds files of two clusters, %s and %s. Empty it, or put one whole backup in its place")
+                    "The data folder holds files of two clusters, %s and %s. Empty it, or put one whole backup in its place"
                             .formatted(id, map.getCluster()));
         }
         if (ClusterId.givesWayTo(id, map.getCluster())) {
