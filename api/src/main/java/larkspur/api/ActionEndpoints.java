@@ -38,9 +38,10 @@ final class ActionEndpoints {
     private static List<Action> latest(List<Action> all, int limit) {
         Set<Action> shown = new HashSet<>();
         return all.stream()
-                .sorted(Comparator.comparingLong(Action::getAt).reversed())
+                .sorted(Comparator.comparingLong(Action::getSequence).reversed())
                 .filter(action -> !action.hasJob()
-                        || shown.add(action.toBuilder().clearAt().build()))
+                        || shown.add(
+                                action.toBuilder().clearAt().clearSequence().build()))
                 .limit(limit)
                 .toList();
     }

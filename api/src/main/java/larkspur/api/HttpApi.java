@@ -53,7 +53,7 @@ public final class HttpApi implements HttpHandler {
         cluster.addToReports(metrics::report);
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(shards, new FencingTokens(loop, cluster), cluster.budget());
+        OrderEndpoints orders = new OrderEndpoints(loop, shards, new FencingTokens(loop, cluster), cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
         NodeEndpoints fleet = new NodeEndpoints(cluster);

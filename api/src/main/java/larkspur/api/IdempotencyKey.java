@@ -3,6 +3,7 @@ package larkspur.api;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.UUID;
 import java.util.regex.Pattern;
 import larkspur.transport.Headers;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,10 @@ final class IdempotencyKey {
             check(key);
         }
         return key;
+    }
+
+    static UUID digest(String key) {
+        return UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
     }
 
     private static String unquote(String value) {

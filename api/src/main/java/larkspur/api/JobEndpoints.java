@@ -1,7 +1,5 @@
 package larkspur.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -43,9 +41,7 @@ final class JobEndpoints {
             }
             return () -> preview(call, filter);
         }
-        UUID bits = key == null
-                ? new UUID(random.nextLong(), random.nextLong())
-                : UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+        UUID bits = key == null ? new UUID(random.nextLong(), random.nextLong()) : IdempotencyKey.digest(key);
         StartJob spec = StartJob.newBuilder()
                 .setId(idPrefix
                         + HEX.toHexDigits(bits.getMostSignificantBits())
@@ -55,7 +51,9 @@ final class JobEndpoints {
                 .setPreviewChecksum(
                         preview.map(seen -> seen.token().getChecksum()).orElse(0))
                 .build();
-        return key == null ? () -> startEverywhere(call, spec, preview) : () -> startUnlessBarred(call, spec, preview);
+        return key == null
+                ? () -> startEverywhere(call, spec, preview, 0)
+                : () -> startUnlessBarred(call, spec, preview);
     }
 
     Runnable list(Call call) {
@@ -79,12 +77,23 @@ final class JobEndpoints {
     Runnable stop(Call call) {
         Request.Builder stop = Request.newBuilder().setStopJob(id(call));
         return () -> WholeJob.gather(shards, stop, (found, heard) -> {
-            if (heard.complete()) {
-                show(call, found, heard);
-            } else {
-                call.fail(heard.incomplete("the job may still run there. Stop it again"));
+            if (found.isEmpty() || heard.answered().noneMatch(found.getFirst()::lacks)) {
+                answerStop(call, found, heard);
+                return;
             }
+            // Or a repeat of the request that started the job would run it in the shards that missed it.
+            Request.Builder bar =
+                    Request.newBuilder().setStartJob(found.getFirst().spec()).setJobStopped(true);
+            WholeJob.gather(shards, bar, (barred, heardAgain) -> answerStop(call, barred, heardAgain));
         });
+    }
+
+    private void answerStop(Call call, List<WholeJob> found, Shards.Heard heard) {
+        if (heard.complete()) {
+            show(call, found, heard);
+        } else {
+            call.fail(heard.incomplete("the job may still run there. Stop it again"));
+        }
     }
 
     private void preview(Call call, DeadLetterFilter filter) {
@@ -103,17 +112,23 @@ final class JobEndpoints {
             if (found.stream().anyMatch(job -> job.differsFrom(spec) || job.hasPart(Job.State.STOPPED))) {
                 answerStart(call, spec, found, heard);
             } else {
-                startEverywhere(call, spec, preview);
+                startEverywhere(
+                        call,
+                        spec,
+                        preview,
+                        found.isEmpty() ? 0 : found.getFirst().startedAt());
             }
         });
     }
 
-    private void startEverywhere(Call call, StartJob spec, Optional<Preview> preview) {
+    /** @param startedAt when an earlier try started the job in some shards, or 0 */
+    private void startEverywhere(Call call, StartJob spec, Optional<Preview> preview, long startedAt) {
         WholeJob.gather(
                 shards,
                 shard -> {
                     Request.Builder start = Request.newBuilder().setStartJob(spec);
-                    preview.ifPresent(seen -> start.setPreviewed(seen.part(shard)));
+                    preview.ifPresentOrElse(
+                            seen -> start.setPreviewed(seen.part(shard)), () -> start.setJobStartedAt(startedAt));
                     return start.build();
                 },
                 (found, heard) -> answerStart(call, spec, found, heard));

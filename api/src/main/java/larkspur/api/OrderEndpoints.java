@@ -12,6 +12,7 @@ import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
+import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.transport.Headers;
 
@@ -21,12 +22,14 @@ final class OrderEndpoints {
     private static final int OK = 200;
     private static final int ACCEPTED = 202;
 
+    private final Loop loop;
     private final Shards shards;
     private final FencingTokens tokens;
     private final MemoryBudget budget;
     private final OrderJson json = new OrderJson();
 
-    OrderEndpoints(Shards shards, FencingTokens tokens, MemoryBudget budget) {
+    OrderEndpoints(Loop loop, Shards shards, FencingTokens tokens, MemoryBudget budget) {
+        this.loop = loop;
         this.tokens = tokens;
         this.budget = budget;
         this.shards = shards;
@@ -73,8 +76,17 @@ final class OrderEndpoints {
     Route.Endpoint acting(BiFunction<Request.Builder, OrderName, Request.Builder> action) {
         return call -> {
             OrderName name = name(call);
-            return new Question(
-                    call, name.getCustomer(), action.apply(Request.newBuilder(), name), Duration.ZERO, ACCEPTED);
+            Request.Builder request = action.apply(Request.newBuilder(), name);
+            String key = IdempotencyKey.read(call.headers());
+            if (key != null) {
+                request.setActionKey(IdempotencyKey.digest(key).getMostSignificantBits());
+            }
+            return () -> LatestAction.find(
+                    loop,
+                    shards,
+                    latest -> new Question(
+                                    call, name.getCustomer(), request.setAfterAction(latest), Duration.ZERO, ACCEPTED)
+                            .run());
         };
     }
 

@@ -21,6 +21,7 @@ final class WholeJob {
     private final Set<Job.State> states = EnumSet.noneOf(Job.State.class);
     private boolean specsDiffer;
     private long startedAt = Long.MAX_VALUE;
+    private long sequence = Long.MAX_VALUE;
     private long matched;
     private long done;
     private long refused;
@@ -49,7 +50,7 @@ final class WholeJob {
                 _ -> {},
                 heard -> then.accept(
                         byId.values().stream()
-                                .sorted(Comparator.comparingLong((WholeJob job) -> job.startedAt)
+                                .sorted(Comparator.comparingLong((WholeJob job) -> job.sequence)
                                         .reversed())
                                 .toList(),
                         heard));
@@ -57,6 +58,14 @@ final class WholeJob {
 
     StartJob spec() {
         return spec;
+    }
+
+    long startedAt() {
+        return startedAt;
+    }
+
+    boolean lacks(int shard) {
+        return !shards.get(shard);
     }
 
     boolean differsFrom(StartJob other) {
@@ -68,13 +77,13 @@ final class WholeJob {
     }
 
     void write(JsonGenerator json, Shards.Heard heard) {
-        List<Integer> missing =
-                heard.answered().filter(shard -> !shards.get(shard)).boxed().toList();
+        List<Integer> missing = heard.answered().filter(this::lacks).boxed().toList();
         json.writeStringProperty("id", spec.getId()).writeStringProperty("verb", Json.name(spec.getVerb()));
         Json.object(json, "filter", spec.getFilter(), Filters::write);
         json.writeStringProperty("state", Json.name(state(heard, missing)));
         Json.time(json, "started_at", startedAt);
-        json.writeNumberProperty("matched", matched)
+        json.writeNumberProperty("sequence", sequence)
+                .writeNumberProperty("matched", matched)
                 .writeNumberProperty("done", done)
                 .writeNumberProperty("refused", refused);
         Json.numbers(json, "missing_shards", missing);
@@ -86,6 +95,8 @@ final class WholeJob {
         states.add(part.getState());
         specsDiffer |= !part.getSpec().equals(spec);
         startedAt = Math.min(startedAt, part.getStartedAt());
+        // Earlier releases stored only the time.
+        sequence = Math.min(sequence, part.getSequence() == 0 ? part.getStartedAt() : part.getSequence());
         matched += part.getMatched();
         done += part.getDone();
         refused += part.getRefused();

@@ -48,7 +48,7 @@ class JobsTest {
         assertThat(json(rig.get(location)))
                 .isEqualTo(json("""
                 {"id": %s, "verb": "replay", "filter": {"service": "payment", "reason": null}, "state": "finished",
-                 "started_at": "2027-01-05T09:30:00.000Z", "matched": 30, "done": 27, "refused": 3,
+                 "started_at": "2027-01-05T09:30:00.000Z", "sequence": 1799141400000, "matched": 30, "done": 27, "refused": 3,
                  "missing_shards": [], "unanswered_shards": []}""".formatted(json(started).get("id"))));
 
         rig.cluster.down.add(2);
@@ -84,7 +84,7 @@ class JobsTest {
 
         assertThat(json(rig.post("/v1/replays", KEYED, PAYMENT)).get("state").asString())
                 .isEqualTo("stopped");
-        assertThat(parts.get(1)).isEmpty();
+        assertThat(parts.get(1)).extracting(Job.Builder::getState).containsExactly(Job.State.STOPPED);
     }
 
     @Test
@@ -155,9 +155,11 @@ class JobsTest {
                 .setActions(Actions.newBuilder()
                         .addActions(Action.newBuilder()
                                 .setAt(2000 + shard)
+                                .setSequence(2000 + shard)
                                 .setJob(StartJob.newBuilder().setId("replay_1")))
                         .addActions(Action.newBuilder()
                                 .setAt(1000 + shard)
+                                .setSequence(1000 + shard)
                                 .setVerb(Verb.CANCEL)
                                 .setOrder(OrderName.newBuilder()
                                         .setCustomer("c" + shard)
@@ -208,7 +210,8 @@ class JobsTest {
         Jobs.Builder found = Jobs.newBuilder();
         jobs.stream()
                 .filter(job -> id.isEmpty() || job.getSpec().getId().equals(id))
-                .forEach(job -> found.addJobs(request.hasStopJob() ? job.setState(Job.State.STOPPED) : job));
+                .forEach(job -> found.addJobs(
+                        request.hasStopJob() || request.getJobStopped() ? job.setState(Job.State.STOPPED) : job));
         return found.getJobsCount() == 0 && !id.isEmpty()
                 ? Reply.newBuilder().setRefusal(Refusal.NOT_FOUND)
                 : Reply.newBuilder().setJobs(found);

@@ -28,8 +28,9 @@ record Job(JsonNode json) {
             answer.path("jobs").forEach(jobs::add);
             answer.path("unanswered_shards").forEach(unanswered::add);
         }
-        jobs.sort(Comparator.comparing((JsonNode job) -> job.path("started_at").asString())
-                .reversed());
+        jobs.sort(
+                Comparator.comparingLong((JsonNode job) -> job.path("sequence").asLong())
+                        .reversed());
         ObjectNode result = Json.MAPPER.createObjectNode();
         result.putArray("jobs").addAll(jobs);
         result.putArray("unanswered_shards").addAll(unanswered);
@@ -52,7 +53,7 @@ record Job(JsonNode json) {
         return "%s %s: %,d of %,d done"
                         .formatted(
                                 id(),
-                                state(),
+                                json.path("unanswered_shards").isEmpty() ? state() : "may be running",
                                 json.path("done").asLong(),
                                 json.path("matched").asLong())
                 + (refused() == 0 ? "" : ", %,d refused".formatted(refused()))

@@ -103,7 +103,7 @@ class StoredFormatsTest {
     void aShardOfAnEarlierReleaseIsReadAndSettled(String release) throws IOException {
         List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows"));
         rows.forEach(this::recall);
-        settle(rows);
+        settle(rows, 19);
     }
 
     @Test
@@ -120,7 +120,8 @@ class StoredFormatsTest {
                 .isEqualTo("CFHPRSTabdejknopstu");
         calls.clear();
         troubles.clear();
-        settle(rows);
+        // The first replay found nothing parked, which this release does not log.
+        settle(rows, 18);
     }
 
     private List<String> stopInTrouble() {
@@ -163,7 +164,7 @@ class StoredFormatsTest {
         return node.rows();
     }
 
-    private void settle(List<String> rows) {
+    private void settle(List<String> rows, int actions) {
         node = new LoneNode(rows, Optional.empty(), this::provider);
         node.run(Duration.ofSeconds(5));
         assertThat(deadLetters())
@@ -191,7 +192,7 @@ class StoredFormatsTest {
                         .getActionsList())
                 .map(action -> action.getJob().getId())
                 .startsWith("the-rest", "waiting-for-room", "")
-                .hasSize(19);
+                .hasSize(actions);
         assertThat(node.rows()).as("what the steps still hold").noneMatch(row -> row.matches("\\w+ [FPRSTs] .*"));
     }
 

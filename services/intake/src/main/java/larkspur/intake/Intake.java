@@ -165,9 +165,9 @@ public final class Intake implements Answerer<Request, Reply> {
             case PLACE -> storefront.place(tx, request.getPlace());
             case READ -> Storefront.read(tx, request.getRead());
             case LIST -> Storefront.list(tx, request.getList());
-            case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay());
-            case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel());
-            case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss());
+            case REPLAY -> OrderActions.answer(tx, Verb.REPLAY, request.getReplay(), request);
+            case CANCEL -> OrderActions.answer(tx, Verb.CANCEL, request.getCancel(), request);
+            case DISMISS -> OrderActions.answer(tx, Verb.DISMISS, request.getDismiss(), request);
             case READ_DEAD_LETTERS ->
                 Reply.newBuilder().setDeadLetters(DeadLetters.page(tx, request.getReadDeadLetters()));
             case COUNT_DEAD_LETTERS ->

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
+import larkspur.intake.v1.ActionOrBuilder;
 import larkspur.intake.v1.Actions;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
@@ -12,9 +13,17 @@ import larkspur.rules.Transaction;
 public final class ActionLog {
     private static final long KEPT = 100_000;
 
+    /** More than a shard gets while one request is being sent again. */
+    private static final int SEARCHED_FOR_A_KEY = 1000;
+
     private ActionLog() {}
 
-    static void record(Transaction tx, Action.Builder action) {
+    /** Returns the action's sequence number, which is above any that it came with. */
+    static long record(Transaction tx, Action.Builder action) {
+        long before = latest(tx, 1).getActionsList().stream()
+                .mapToLong(Action::getSequence)
+                .reduce(action.getSequence(), Math::max);
+        action.setSequence(Math.max(before + 1, tx.wallMillis()));
         long number = Tables.ACTION_COUNT.get(tx).getValue() + 1;
         Tables.ACTION_COUNT.set(tx, UInt64Value.of(number));
         Tables.ACTIONS.insert(
@@ -22,6 +31,16 @@ public final class ActionLog {
         if (number > KEPT) {
             Tables.ACTIONS.delete(tx, newestFirst(number - KEPT));
         }
+        return action.getSequence();
+    }
+
+    /** Whether the request with this action's key has been carried out. */
+    static boolean has(Transaction tx, ActionOrBuilder action) {
+        return action.getKey() != 0
+                && latest(tx, SEARCHED_FOR_A_KEY).getActionsList().stream()
+                        .anyMatch(earlier -> earlier.getKey() == action.getKey()
+                                && earlier.getVerb() == action.getVerb()
+                                && earlier.getOrder().equals(action.getOrder()));
     }
 
     public static Actions.Builder latest(Transaction tx, int limit) {
@@ -30,8 +49,15 @@ public final class ActionLog {
                 tx,
                 ByteString.EMPTY,
                 ByteString.EMPTY,
-                (_, action) -> actions.addActions(action).getActionsCount() < limit);
+                (_, action) -> actions.addActions(withSequence(action)).getActionsCount() < limit);
         return actions;
+    }
+
+    /** Earlier releases stored only the time. */
+    private static Action withSequence(Action action) {
+        return action.getSequence() != 0
+                ? action
+                : action.toBuilder().setSequence(action.getAt()).build();
     }
 
     private static ByteString newestFirst(long number) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.Interventions;
+import larkspur.intake.orders.LetterNumbers;
 import larkspur.intake.orders.Reconciler;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
@@ -60,22 +61,35 @@ public final class BulkJobs {
                         .orElse(0));
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
-            long lastNumber = DeadLetters.lastNumber(tx);
+            long lastNumber = LetterNumbers.last(tx);
             if (request.hasPreviewed()) {
-                matched = Math.min(matched, request.getPreviewed().getMatched());
-                lastNumber = Math.min(lastNumber, request.getPreviewed().getLastNumber());
+                lastNumber = request.getPreviewed().getLastNumber();
+                matched = LetterNumbers.wasIssued(tx, lastNumber)
+                        ? Math.min(matched, request.getPreviewed().getMatched())
+                        : 0;
             }
+            boolean stopped = request.getJobStopped();
+            long sequence = ActionLog.record(
+                    tx,
+                    Action.newBuilder()
+                            .setVerb(stopped ? Verb.STOP : spec.getVerb())
+                            .setJob(spec));
             book.addEntriesBuilder()
                     .setLastNumber(lastNumber)
+                    .setParkedBy(request.getJobStartedAt())
                     .setJob(Job.newBuilder()
                             .setSpec(spec)
                             .setStartedAt(tx.wallMillis())
-                            .setMatched(matched)
-                            .setState(matched == 0 ? Job.State.FINISHED : Job.State.RUNNING));
+                            .setSequence(sequence)
+                            .setMatched(stopped ? 0 : matched)
+                            .setState(
+                                    stopped
+                                            ? Job.State.STOPPED
+                                            : matched == 0 ? Job.State.FINISHED : Job.State.RUNNING));
             Tables.JOB_BOOK.set(tx, book.build());
-            ActionLog.record(tx, Action.newBuilder().setVerb(spec.getVerb()).setJob(spec));
+            return read(tx, spec.getId());
         }
-        return read(tx, spec.getId());
+        return request.getJobStopped() ? stop(tx, spec.getId()) : read(tx, spec.getId());
     }
 
     public static Reply.Builder stop(Transaction tx, String id) {
@@ -139,10 +153,12 @@ public final class BulkJobs {
         // One more than it may take, so that a job which takes its last order needs no further room to find that out.
         List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
         for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
-            if (letter.row().getNumber() <= entry.getLastNumber()
-                    && !hasTakenAll(job)
-                    && !treatment.apply(tx, next, letter)) {
-                return next.build();
+            if (letter.row().getNumber() <= entry.getLastNumber() && !hasTakenAll(job)) {
+                if (cameTooLate(entry, letter)) {
+                    job.setMatched(job.getMatched() - 1);
+                } else if (!treatment.apply(tx, next, letter)) {
+                    return next.build();
+                }
             }
             next.setCursor(Bytes.next(letter.key()));
         }
@@ -159,7 +175,7 @@ public final class BulkJobs {
         StoredOrder order = StoredOrder.get(tx, letter.order());
         // Those behind the cursor have been counted as refused.
         long letters = DeadLetters.of(order, job.getSpec().getFilter()).stream()
-                .filter(each -> each.row().getNumber() <= entry.getLastNumber())
+                .filter(each -> each.row().getNumber() <= entry.getLastNumber() && !cameTooLate(entry, each))
                 .filter(each -> ByteString.unsignedLexicographicalComparator().compare(each.key(), letter.key()) >= 0)
                 .count();
         if (letters == 0) {
@@ -176,6 +192,11 @@ public final class BulkJobs {
             refuse(job);
         }
         return true;
+    }
+
+    /** A shard that missed the job's start has no number from that moment, and goes by the time. */
+    private static boolean cameTooLate(JobBook.EntryOrBuilder entry, DeadLetters.Filed letter) {
+        return entry.getParkedBy() != 0 && letter.row().getParkedAt() > entry.getParkedBy();
     }
 
     private static boolean hasTakenAll(Job.Builder job) {

@@ -63,10 +63,7 @@ public final class DeadLetters {
         Transaction tx = order.tx();
         Letter letter = letter(step, reason, forward);
         state.letters = Stream.concat(state.letters.stream(), Stream.of(letter)).toList();
-        long number = lastNumber(tx) + 1;
-        Tables.LETTER_COUNTS.set(
-                tx,
-                Tables.LETTER_COUNTS.get(tx).toBuilder().setLastNumber(number).build());
+        long number = LetterNumbers.next(tx);
         Tables.DEAD_LETTERS.insert(
                 tx,
                 keyOf(order, letter),
@@ -137,18 +134,13 @@ public final class DeadLetters {
     }
 
     public static Causes.Builder causes(Transaction tx, DeadLetterFilter filter) {
-        Causes.Builder causes = Causes.newBuilder().setLastNumber(lastNumber(tx));
+        Causes.Builder causes = Causes.newBuilder().setLastNumber(LetterNumbers.last(tx));
         matching(tx, filter)
                 .forEach((cause, count) -> causes.addCauses(Causes.Cause.newBuilder()
                         .setService(service(cause >> Byte.SIZE))
                         .setReasonValue(cause & 0xFF)
                         .setCount(count)));
         return causes;
-    }
-
-    /** Every letter that is filed from now on has a higher number. */
-    public static long lastNumber(Transaction tx) {
-        return Tables.LETTER_COUNTS.get(tx).getLastNumber();
     }
 
     public static long count(Transaction tx, DeadLetterFilter filter) {

@@ -1,0 +1,11 @@
+# A cancellation that was carried out was reported as refused
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** `dead-letters cancel ID` got no decision, sent the request again, and exited 1 with `not_stuck`. The order was cancelled.
+
+**Cause.** Only bulk jobs read the `Idempotency-Key`.
+
+**Fix.** The log of actions keeps a digest of the key, and a repeat is found among the shard's latest 1,000 actions. Answering 202 to any cancellation of a cancelled order was simpler, but would have changed a documented 409, and does nothing for a dismissal.
+
+**Test.** `OperatorActionsTest`.

@@ -1,0 +1,230 @@
+package larkspur.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static larkspur.simulators.Provider.PAYMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import larkspur.client.ApiRequests;
+import larkspur.load.Requests;
+import larkspur.platform.Buckets;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What operators are told of their actions, when requests are repeated, clocks go back and backups are restored. */
+class OperatorActionsTest {
+    private static final int NODES = 5;
+    private static final int SHARDS = 5;
+    private static final Duration LONG = Duration.ofMinutes(1);
+
+    private final World world = new World(
+            1,
+            Plan.scripted(
+                    Collections.nCopies(NODES, ""),
+                    SHARDS,
+                    10_000,
+                    Duration.ofSeconds(2),
+                    Duration.ofSeconds(1),
+                    SimulatedCluster.SMALL,
+                    2),
+            Plant.NONE);
+
+    private int via;
+
+    @BeforeEach
+    void refusePayment() {
+        awaitNodes();
+        world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','operation':'authorize'}]");
+    }
+
+    @Test
+    void aRepeatedStartDoesNotRunAStoppedJobInTheShardsThatMissedIt() {
+        List<String> orders = stickOneInEachShard();
+        String job = startWithoutShardZero();
+
+        assertThat(post(job + "/stop", "", "stop").status()).isEqualTo(200);
+        assertThat(json(post("/v1/cancellations", "{}", "k")).get("state").asString())
+                .isEqualTo("stopped");
+        idle(5);
+
+        assertThat(statusOf(orders.getFirst())).isEqualTo("stuck");
+        assertThat(get("/v1/actions").findValuesAsString("verb")).containsExactly("stop", "cancel");
+    }
+
+    @Test
+    void aShardThatStartsAJobLateLeavesWhatWasParkedMeanwhile() {
+        List<String> before = stickOneInEachShard();
+        String job = startWithoutShardZero();
+        List<String> later = stickOneInEachShard();
+
+        post("/v1/cancellations", "{}", "k");
+        idle(5);
+
+        assertThat(before).map(this::statusOf).containsOnly("cancelled");
+        assertThat(later).map(this::statusOf).containsOnly("stuck");
+        assertThat(get(job).get("matched").asInt()).isEqualTo(SHARDS);
+    }
+
+    @Test
+    void aRepeatedCancellationIsNotCalledAFailure() {
+        String order = stickOneInEachShard().getFirst();
+        post(order + "/cancel", "", "k");
+
+        assertThat(post(order + "/cancel", "", "k").status()).isEqualTo(202);
+        assertThat(post(order + "/cancel", "", "other").status()).isEqualTo(409);
+        assertThat(get("/v1/actions").get("actions")).hasSize(1);
+    }
+
+    @Test
+    void aReplayThatFindsNothingParkedIsNotLogged() {
+        String order = stickOneInEachShard().getFirst();
+        post(order + "/cancel", "", "first");
+        post(order + "/replay", "", "second");
+
+        assertThat(get("/v1/actions").findValuesAsString("verb")).containsExactly("cancel");
+    }
+
+    @Test
+    void jobsAndActionsAreNewestFirstThoughTheClocksGoBack() {
+        List<String> orders = stickOneInEachShard();
+        List<String> jobs = new ArrayList<>();
+        List<String> subjects = new ArrayList<>();
+        for (String order : orders) {
+            setClocksBack();
+            subjects.addFirst(json(post(order + "/cancel", "", order)).get("id").asString());
+            setClocksBack();
+            jobs.addFirst(json(post("/v1/replays", "{\"service\":\"stock\"}", order))
+                    .get("id")
+                    .asString());
+            subjects.addFirst(jobs.getFirst());
+        }
+
+        assertThat(get("/v1/replays").findValuesAsString("id")).isEqualTo(jobs);
+        assertThat(get("/v1/actions").get("actions").valueStream())
+                .map(action ->
+                        action.get(action.hasNonNull("job") ? "job" : "order").asString())
+                .isEqualTo(subjects);
+    }
+
+    @Test
+    void aPreviewFromBeforeARestoreTakesNothingThatItDidNotCount() {
+        Backups.Copy backup = world.backups.take();
+        awaitNodes();
+        stickOneInEachShard();
+        String preview = preview();
+        world.backups.restore(backup);
+        awaitNodes();
+        List<String> uncounted = stickOneInEachShard();
+
+        post("/v1/cancellations", preview, "k");
+        idle(5);
+
+        assertThat(uncounted).map(this::statusOf).containsOnly("stuck");
+    }
+
+    @Test
+    void aPreviewOutlivesARestartOfAllNodes() {
+        List<String> counted = stickOneInEachShard();
+        String preview = preview();
+        world.fleet.restartAll();
+        awaitNodes();
+        List<String> uncounted = stickOneInEachShard();
+
+        post("/v1/cancellations", preview, "k");
+        idle(5);
+
+        assertThat(counted).map(this::statusOf).containsOnly("cancelled");
+        assertThat(uncounted).map(this::statusOf).containsOnly("stuck");
+    }
+
+    private String preview() {
+        return "{\"preview\":%s}"
+                .formatted(json(post("/v1/cancellations?dry_run=true", "{}", "dry"))
+                        .get("preview"));
+    }
+
+    private void setClocksBack() {
+        IntStream.range(0, NODES).forEach(node -> world.fleet.stepClock(node, -1));
+    }
+
+    /** Returns the job's path. */
+    private String startWithoutShardZero() {
+        List<Integer> away = get("/v1/topology")
+                .at("/shards/0/nodes")
+                .valueStream()
+                .limit(2)
+                .map(JsonNode::asInt)
+                .toList();
+        via = IntStream.range(0, NODES)
+                .filter(node -> !away.contains(node))
+                .findFirst()
+                .orElseThrow();
+        away.forEach(world.fleet.cluster()::kill);
+        idle(5);
+        HttpResponse half = post("/v1/cancellations", "{}", "k");
+        assertThat(half.status()).isEqualTo(503);
+        away.forEach(world.fleet::startIfDead);
+        awaitNodes();
+        return String.valueOf(half.headers().get("location"));
+    }
+
+    /** Returns the orders' paths, by shard. */
+    private List<String> stickOneInEachShard() {
+        ApiRequests api = new ApiRequests(Fleet.STOREFRONT_KEY);
+        List<String> paths = IntStream.range(0, SHARDS)
+                .mapToObj(OperatorActionsTest::customerIn)
+                .map(customer -> send(Requests.toHttp(world.shoppers.newOrder(customer), api)))
+                .map(placed -> String.valueOf(placed.headers().get("location")))
+                .toList();
+        idle(20);
+        assertThat(paths).map(this::statusOf).containsOnly("stuck");
+        return paths;
+    }
+
+    private static String customerIn(int shard) {
+        return IntStream.range(0, 1000)
+                .mapToObj(number -> "c" + number)
+                .filter(customer -> Buckets.shardOf(Buckets.of(customer), SHARDS) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private String statusOf(String order) {
+        return get(order).get("status").asString();
+    }
+
+    private JsonNode get(String target) {
+        return json(send(HttpRequest.get(target, Requests.bearer(Fleet.OPERATOR_KEY))));
+    }
+
+    private HttpResponse post(String target, String body, String key) {
+        return send(HttpRequest.post(
+                target, Requests.bearer(Fleet.OPERATOR_KEY).with("idempotency-key", key), body.getBytes(UTF_8)));
+    }
+
+    private HttpResponse send(HttpRequest request) {
+        return new HeldRequest(world, via, request).arrive().awaitResponse(LONG);
+    }
+
+    private static JsonNode json(HttpResponse response) {
+        return JsonMapper.shared().readTree(response.body());
+    }
+
+    private void awaitNodes() {
+        world.simulation.runUntil(() -> world.plan.founders().stream().allMatch(world.fleet::isReady), LONG);
+        idle(5);
+    }
+
+    private void idle(int seconds) {
+        world.simulation.runFor(Duration.ofSeconds(seconds));
+    }
+}
