@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -110,6 +111,29 @@ class StartingIT {
             await().atMost(Run.PATIENCE)
                     .until(() -> Files.readString(log).contains("regions in --payment-url is 1 here and 2 there"));
             assertThat(Api.isOk(cluster.url(0).resolve("/readyz"))).isFalse();
+        }
+    }
+
+    /** Only one node has called the providers, so the others know that call from it. */
+    @Test
+    void anAddressThatLeadsToOtherRecordsIsRefused() throws Exception {
+        try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=1");
+                var staging = TestCluster.up(dir.resolve("staging"), "--nodes=1", "--shards=1")) {
+            Run.of(Run.command("load", "--dir=" + cluster.dir(), "--rate=1", "--duration=1s"), "")
+                    .succeeded();
+            for (int node = 0; node < 3; node++) {
+                Path regions = data(cluster, node).resolve("regions");
+                await().atMost(Run.PATIENCE)
+                        .until(() -> Files.readString(regions, StandardCharsets.ISO_8859_1)
+                                .contains("-authorize-try"));
+            }
+            cluster.kill(0);
+            String elsewhere = node(staging, 0, option -> option).command().stream()
+                    .filter(option -> option.startsWith("--payment-url="))
+                    .findFirst()
+                    .orElseThrow();
+            requireRefusal(
+                    cluster, option -> option.startsWith("--payment-url=") ? elsewhere : option, "-authorize-try");
         }
     }
 

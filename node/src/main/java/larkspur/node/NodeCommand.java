@@ -16,7 +16,6 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
 import larkspur.node.v1.Welcome;
-import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,8 +98,8 @@ public final class NodeCommand implements Callable<Integer> {
         DataFolder.makePrivate(dataDir);
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
-            Security security = checked(() -> tls.open(settings.profile()));
-            claimAsFounder(settings, security.members());
+            Security security = checked(() -> tls.open(settings));
+            claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             WarmUp.run(dataDir, room, warmUp);
             NodeProcess.run(settings, security, News.getDefaultInstance(), archive, feed, room);
@@ -124,20 +123,18 @@ public final class NodeCommand implements Callable<Integer> {
     }
 
     /** Ties the data folder to the cluster, unless the folder or the other founders speak against it. */
-    private void claimAsFounder(NodeSettings settings, Trust trust) throws IOException, InterruptedException {
+    private void claimAsFounder(NodeSettings settings, Security security) throws IOException, InterruptedException {
         List<URI> others = new ArrayList<>(settings.cluster().nodes());
         others.remove(settings.id());
         Applicant asker =
                 new Applicant(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
-        Optional<Welcome> running = asker.enquire(trust);
+        Optional<Welcome> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
         NodeProcess.claimDataDir(settings);
-        Optional<String> refusal = new RegionsFile(dataDir)
-                .update(
-                        ProviderRegions.of(settings.cluster()),
-                        () -> running.map(Applicant::settingsOf).map(ProviderRegions::of));
-        if (refusal.isPresent()) {
-            throw new ParameterException(spec.commandLine(), refusal.get());
+        try {
+            RegionMoves.settle(settings, running.map(Applicant::settingsOf), security.providers());
+        } catch (RegionMoves.Refusal e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }
     }
 

@@ -27,14 +27,10 @@ import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.transactions.Drill;
 import larkspur.saga.transactions.Surroundings;
-import larkspur.transport.ClientLimits;
-import larkspur.transport.Http2Client;
-import larkspur.transport.HttpClient;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
-import larkspur.transport.Trust;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +72,7 @@ final class NodeProcess {
         var _ = LetterCounts.getDescriptor();
         Pace pace = new Pace();
         NettyLoop loop = new NettyLoop("loop", pace);
+        ProviderRegions regions = ProviderRegions.of(settings);
         PeerNetwork network = new PeerNetwork(
                 loop,
                 settings.id(),
@@ -83,10 +80,11 @@ final class NodeProcess {
                         settings.listen(), peer(settings.profile().getPeer()).getPort()),
                 settings.cluster().peers().stream().map(NodeProcess::peer).toList(),
                 settings.cluster().founding().fingerprint(),
-                ProviderRegions.of(settings.cluster()),
+                regions,
                 settings.clusterSecret(),
                 security.identity());
-        Running running = loop.call(() -> start(settings, security, map, archive, feed, room, loop, pace, network));
+        Running running =
+                loop.call(() -> start(settings, security, map, archive, feed, room, loop, pace, network, regions));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
         LOG.info("Started {}", settings);
         Thread.currentThread().join();
@@ -101,7 +99,8 @@ final class NodeProcess {
             DiskRoom room,
             NettyLoop loop,
             Pace pace,
-            PeerNetwork network) {
+            PeerNetwork network,
+            ProviderRegions regions) {
         network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
         DiskStores folder =
@@ -110,6 +109,7 @@ final class NodeProcess {
         if (!map.equals(News.getDefaultInstance())) {
             MapFile.save(folder.disk(), map);
         }
+        ProviderClients providers = new ProviderClients(settings, regions, security.providers(), loop, network);
         Node node = Node.start(
                 settings,
                 new Surroundings(
@@ -123,8 +123,8 @@ final class NodeProcess {
                         Drill.NONE),
                 stores,
                 folder.disk(),
-                clients(loop, security.providers(), settings.cluster().paymentUrls()),
-                clients(loop, security.providers(), settings.cluster().warehouseUrls()),
+                providers.of(ProviderKind.PAYMENT),
+                providers.of(ProviderKind.WAREHOUSE),
                 new Strain(
                         () -> loop.lagNanos() > OVERLOAD_LAG.toNanos(),
                         FLOOR_PER_SECOND,
@@ -162,12 +162,6 @@ final class NodeProcess {
                                 registry))));
         server.countIn(node.cluster().budget());
         return new Running(node, server);
-    }
-
-    private static List<HttpClient> clients(NettyLoop loop, Trust trust, List<URI> urls) {
-        return urls.stream()
-                .<HttpClient>map(url -> new Http2Client(loop, url, trust, ClientLimits.ofProviderRegion(urls.size())))
-                .toList();
     }
 
     private static InetSocketAddress peer(String address) {

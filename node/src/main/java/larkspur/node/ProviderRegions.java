@@ -1,60 +1,112 @@
 package larkspur.node;
 
 import java.net.URI;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import larkspur.node.v1.Region;
+import larkspur.node.v1.Regions;
 import larkspur.transport.Terms;
+import larkspur.transport.Urls;
 
 /**
- * The providers' regions, each as HOST:PORT. A customer's region is chosen by its place in the list, so a node with another
- * number or order of regions would look a call up where it was never made, and make it again. An address that is new to the list
- * is taken for the same region at a new address, so that a rolling restart can change it.
+ * The providers' regions, as nodes compare them. A customer's region is chosen by its place in the list, so a node with another
+ * number or order of regions, or with an address that leads elsewhere, would look a call up where it was never made, and make it
+ * again. Two founders must therefore share an address for each region: the present one, or one that it has {@linkplain RegionMoves
+ * moved} from. A node that joined has its list from a founder, from before or after a move.
  */
-record ProviderRegions(List<String> payment, List<String> warehouse) implements Terms {
-    static ProviderRegions of(ClusterSettings settings) {
-        return new ProviderRegions(addresses(settings.paymentUrls()), addresses(settings.warehouseUrls()));
+record ProviderRegions(Regions regions, boolean founder) implements Terms {
+    private static final String FORMAT = "2";
+    private static final String FOUNDER = "founder";
+
+    /** A founder must have stored its regions by now. */
+    static ProviderRegions of(NodeSettings settings) {
+        Regions own = of(settings.cluster());
+        boolean founder = settings.id() < settings.cluster().nodes().size();
+        return new ProviderRegions(
+                founder ? new RegionsFile(settings.dataDir()).read(own).orElse(own) : own, founder);
     }
 
-    /** The format's number, and the two lists. */
+    static Regions of(ClusterSettings settings) {
+        return of(settings.paymentUrls(), settings.warehouseUrls());
+    }
+
+    static Regions of(List<URI> payment, List<URI> warehouse) {
+        Regions.Builder regions = Regions.newBuilder();
+        payment.forEach(url -> regions.addPaymentBuilder().setUrl(url.toString()));
+        warehouse.forEach(url -> regions.addWarehouseBuilder().setUrl(url.toString()));
+        return regions.build();
+    }
+
+    /** HOST:PORT and the path, however they were spelled. */
+    static String address(String text) {
+        URI url = URI.create(text);
+        return url.getHost().toLowerCase(Locale.ROOT) + ":" + Urls.port(url)
+                + url.getRawPath().replaceFirst("/+$", "");
+    }
+
+    /** The format's number, the node's kind, and the two lists. A bar sets a former address apart. */
     @Override
     public String text() {
-        return "1 " + String.join(",", payment) + " " + String.join(",", warehouse);
+        return String.join(
+                " ", FORMAT, founder ? FOUNDER : "joined", text(ProviderKind.PAYMENT), text(ProviderKind.WAREHOUSE));
     }
 
     @Override
     public Optional<String> objectionTo(String text) {
         List<String> parts = List.of(text.split(" ", -1));
-        if (parts.size() != 3 || !parts.getFirst().equals("1")) {
-            return Optional.of("the other list of provider regions is not in format 1");
+        if (parts.size() != 4 || !parts.getFirst().equals(FORMAT)) {
+            return Optional.of("the other list of provider regions is not in format " + FORMAT);
         }
-        return conflict("--payment-url", payment, parts.get(1))
-                .or(() -> conflict("--warehouse-url", warehouse, parts.get(2)));
+        boolean founders = founder && parts.get(1).equals(FOUNDER);
+        return conflict(ProviderKind.PAYMENT, parts.get(2), founders)
+                .or(() -> conflict(ProviderKind.WAREHOUSE, parts.get(3), founders));
     }
 
-    private static Optional<String> conflict(String option, List<String> own, String text) {
-        List<String> other = List.of(text.split(",", -1));
+    private String text(ProviderKind provider) {
+        return provider.in(regions).stream()
+                .map(region -> String.join("|", addresses(region)))
+                .collect(Collectors.joining(","));
+    }
+
+    private Optional<String> conflict(ProviderKind provider, String text, boolean founders) {
+        List<List<String>> own =
+                provider.in(regions).stream().map(ProviderRegions::addresses).toList();
+        List<List<String>> other = Stream.of(text.split(",", -1))
+                .map(region -> List.of(region.split("\\|", -1)))
+                .toList();
         if (own.size() != other.size()) {
-            return Optional.of(
-                    "the number of regions in %s is %d here and %d there".formatted(option, own.size(), other.size()));
+            return Optional.of("the number of regions in %s is %d here and %d there"
+                    .formatted(provider.option, own.size(), other.size()));
         }
         for (int region = 0; region < own.size(); region++) {
-            String here = own.get(region);
-            String there = other.get(region);
-            if (!here.equals(there) && (other.contains(here) || own.contains(there))) {
-                return Optional.of("the regions in %s are in another order, with %s as region %d here"
-                        .formatted(option, here, region));
+            String here = own.get(region).getFirst();
+            String there = other.get(region).getFirst();
+            if (!here.equals(there) && (lists(other, here) || lists(own, there))) {
+                return Optional.of("the regions in %s are in another order, with %s as region %s here"
+                        .formatted(provider.option, here, region));
+            }
+            if (founders && Collections.disjoint(own.get(region), other.get(region))) {
+                return Optional.of(("%s has %s here and another address there, and nothing has shown that they lead to"
+                                + " the same records. Start the founder that is wrong with the others' list, and without"
+                                + " its file '%s'")
+                        .formatted(provider.option, here, RegionsFile.NAME));
             }
         }
         return Optional.empty();
     }
 
-    private static List<String> addresses(List<URI> urls) {
-        return urls.stream().map(ProviderRegions::address).toList();
+    private static boolean lists(List<List<String>> regions, String address) {
+        return regions.stream().anyMatch(region -> region.getFirst().equals(address));
     }
 
-    private static String address(URI url) {
-        int usualPort = url.getScheme().equalsIgnoreCase("https") ? 443 : 80;
-        return url.getHost().toLowerCase(Locale.ROOT) + ":" + (url.getPort() < 0 ? usualPort : url.getPort());
+    private static List<String> addresses(Region region) {
+        return Stream.of(region.getUrl(), region.getFormerUrl())
+                .filter(url -> !url.isEmpty())
+                .map(ProviderRegions::address)
+                .toList();
     }
 }

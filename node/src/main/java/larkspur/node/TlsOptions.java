@@ -30,7 +30,8 @@ final class TlsOptions {
 
     @Option(
             names = "--allow-plaintext",
-            description = "Listen beyond loopback without TLS, though the network can then read keys and orders.")
+            description =
+                    "Listen, and call providers, beyond loopback without TLS. The network can then read keys, orders and payment tokens.")
     private boolean allowPlaintext;
 
     /** Reads no file. */
@@ -51,6 +52,23 @@ final class TlsOptions {
                 listen);
     }
 
+    /** A node that joins calls whatever the founders were allowed to. */
+    Security open(NodeSettings founder) {
+        for (ProviderKind provider : ProviderKind.values()) {
+            provider.in(founder.cluster()).forEach(url -> checkProvider(provider.option, url));
+        }
+        return open(founder.profile());
+    }
+
+    void checkProvider(String option, URI url) {
+        require(
+                Urls.hasTls(url) || allowPlaintext || isLoopback(new InetSocketAddress(url.getHost(), 0)),
+                "%s: %s may reach beyond this machine, and payment tokens and addresses would travel unencrypted."
+                        + " Write https:// for a provider that has TLS, or give --allow-plaintext",
+                option,
+                url);
+    }
+
     Security open(Profile profile) {
         Trust providers = Trust.of(providerCa);
         if (dir == null) {
@@ -65,6 +83,10 @@ final class TlsOptions {
     private static boolean isLoopback(String listen) {
         InetSocketAddress address = new InetSocketAddress(listen, 0);
         require(!address.isUnresolved(), "--listen: '%s' is not an address, nor a name that is known here", listen);
-        return address.getAddress().isLoopbackAddress();
+        return isLoopback(address);
+    }
+
+    private static boolean isLoopback(InetSocketAddress address) {
+        return !address.isUnresolved() && address.getAddress().isLoopbackAddress();
     }
 }

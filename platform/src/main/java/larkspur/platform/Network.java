@@ -20,7 +20,8 @@ public interface Network {
         NODE(3),
         SHORT_OF_DISK(4),
         DIRECTORY(5),
-        DISK_FILLING(6);
+        DISK_FILLING(6),
+        PROVIDER_REGIONS(7);
 
         public final int number;
 

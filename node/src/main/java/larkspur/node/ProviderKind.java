@@ -1,0 +1,33 @@
+package larkspur.node;
+
+import java.net.URI;
+import java.util.List;
+import larkspur.events.Operation;
+import larkspur.node.v1.Region;
+import larkspur.node.v1.Regions;
+
+/** The two providers, and where each has its list of regions. */
+enum ProviderKind {
+    PAYMENT("--payment-url", Operation.VOID),
+    WAREHOUSE("--warehouse-url", Operation.RELEASE);
+
+    final String option;
+    final Operation undo;
+
+    ProviderKind(String option, Operation undo) {
+        this.option = option;
+        this.undo = undo;
+    }
+
+    List<URI> in(ClusterSettings settings) {
+        return this == PAYMENT ? settings.paymentUrls() : settings.warehouseUrls();
+    }
+
+    List<Region> in(Regions regions) {
+        return this == PAYMENT ? regions.getPaymentList() : regions.getWarehouseList();
+    }
+
+    Region.Builder in(Regions.Builder regions, int index) {
+        return this == PAYMENT ? regions.getPaymentBuilder(index) : regions.getWarehouseBuilder(index);
+    }
+}
