@@ -137,7 +137,9 @@ final class Census {
         } else {
             json.writeNullProperty("leader");
         }
-        json.writeNumberProperty("term", replica.getTerm()).writeBooleanProperty("ready", replica.getReady());
+        json.writeNumberProperty("term", replica.getTerm())
+                .writeBooleanProperty("ready", replica.getReady())
+                .writeBooleanProperty("damaged", replica.getDamaged());
         Json.numbers(json, "waiting_for", replica.getWaitingForList());
         json.writeNumberProperty("commit_index", replica.getCommitIndex())
                 .writeNumberProperty("checkpoint_index", replica.getCheckpointIndex());

@@ -54,6 +54,7 @@ final class ClusterEndpoints {
         List<String> behind = report.get().getReplicasList().stream()
                 .filter(replica -> !replica.getReady())
                 .map(replica -> replica.getService() + " of shard " + replica.getShard()
+                        + (replica.getDamaged() ? " (its rows are damaged, and no peer has sent sound ones)" : "")
                         + (replica.getWaitingForCount() == 0
                                 ? ""
                                 : " (waiting for nodes " + replica.getWaitingForList() + ")"))

@@ -47,9 +47,16 @@ record NodeStatus(JsonNode json) {
         if (isReady()) {
             return "ready";
         }
+        if (damagedReplicas().findAny().isPresent()) {
+            return "damaged";
+        }
         String awaited = Table.few(
                 replicas().flatMap(replica -> replica.path("waiting_for").valueStream()));
         return awaited.isEmpty() ? "catching up" : "waiting for node " + awaited;
+    }
+
+    Stream<JsonNode> damagedReplicas() {
+        return replicas().filter(replica -> replica.path("damaged").asBoolean(false));
     }
 
     /** The directory aside, which carries no orders. */

@@ -98,6 +98,12 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static void describeWaits(NodeStatus node, PrintWriter out) {
+        String damaged = Table.few(node.damagedReplicas().map(Moves::name));
+        if (!damaged.isEmpty()) {
+            out.printf(
+                    "Node %s has damaged rows in %s, and waits for a peer with sound ones.%n",
+                    node.json().path("id"), damaged);
+        }
         node.replicas()
                 .filter(replica -> !replica.path("waiting_for").isEmpty())
                 .collect(groupingBy(

@@ -75,6 +75,6 @@ public final class DataFolder {
 
     private static boolean hasEntries(Path folder) {
         String[] names = folder.toFile().list();
-        return names != null && Stream.of(names).anyMatch(name -> !name.equals("lost+found"));
+        return names != null && Stream.of(names).anyMatch(name -> !name.matches("lost\\+found|spares"));
     }
 }

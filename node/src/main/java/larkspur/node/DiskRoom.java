@@ -2,6 +2,7 @@ package larkspur.node;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,62 +11,79 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import larkspur.replication.Limits;
 
-/** How much room the data folder has left: on its disk, and under its stated limit if it has one. */
+/** How much room the data folder has left: on its disks, and under its stated limit if it has one. Any thread may ask. */
 final class DiskRoom {
-    /** For open orders, the log and compaction. A small disk keeps a quarter. */
+    /** For open orders and the log. A small disk keeps a quarter. */
     private static final long RESERVE_BYTES = 1L << 30;
 
     /** With this much free, even a disk that is more than half full is not filling. */
     private static final long AMPLE_BYTES = 32L << 30;
 
-    private static final int LOGS_IN_A_LIMIT = 8;
+    private static final int LOGS_IN_A_DISK = 8;
     private static final int FEWEST_SEGMENTS = 8;
     private static final int MIB = 1 << 20;
 
-    private static final int SAMPLES_UNTIL_STILL = 10;
+    private record Space(long totalBytes, long freeBytes) {
+        boolean isShort() {
+            return freeBytes < Math.min(RESERVE_BYTES, totalBytes / 4);
+        }
 
-    private final File folder;
+        boolean canSpare(long bytes) {
+            return freeBytes - bytes >= Math.min(AMPLE_BYTES, totalBytes / 2);
+        }
+    }
+
+    private final Path folder;
     private final long limitBytes;
-    private final long totalBytes;
     private volatile long underLimitBytes = Long.MAX_VALUE;
-
-    private long lastLogBytes;
-    private long samplesSinceLogGrew;
+    private volatile LongSupplier reservedForRows = () -> 0;
 
     DiskRoom(Path folder, OptionalLong stated) {
         this.limitBytes = stated.orElse(Long.MAX_VALUE);
-        this.folder = folder.toFile();
-        this.totalBytes = Math.min(this.folder.getTotalSpace(), limitBytes);
+        this.folder = folder.toAbsolutePath();
         stated.ifPresent(limit -> {
             ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
                     Thread.ofPlatform().name("disk-room").daemon().factory());
-            var _ = thread.scheduleWithFixedDelay(
-                    () -> underLimitBytes = limit - usedBytes(folder), 0, 500, TimeUnit.MILLISECONDS);
+            var _ = thread.scheduleWithFixedDelay(this::measure, 0, 500, TimeUnit.MILLISECONDS);
         });
     }
 
+    /** Looks now at how much of a stated limit is used. */
+    synchronized void measure() {
+        if (limitBytes != Long.MAX_VALUE) {
+            underLimitBytes = limitBytes - sizeOf(folder);
+        }
+    }
+
+    /** From now on so many bytes, which merges and snapshots need, don't count as free. */
+    void reserve(LongSupplier bytes) {
+        reservedForRows = bytes;
+    }
+
     boolean isShort() {
-        return freeBytes() < Math.min(RESERVE_BYTES, totalBytes / 4);
+        return ofRows().isShort() || ofLog().isShort();
     }
 
     boolean isFilling() {
-        return !canSpare(0);
+        return !ofRows().canSpare(0);
     }
 
-    /** Whether the disk would not be filling with this much more on it. */
+    /** Whether the log's disk would not be filling with this much more on it. */
     boolean canSpare(long bytes) {
-        return freeBytes() - bytes >= Math.min(AMPLE_BYTES, totalBytes / 2);
+        return ofLog().canSpare(bytes);
     }
 
-    /** A small stated limit gets a smaller log. */
+    /** A small disk or stated limit gets a smaller log. */
     Limits limits() {
         Limits full = Limits.PRODUCTION;
-        long logBytes = limitBytes / LOGS_IN_A_LIMIT;
+        long logBytes = Math.max(FEWEST_SEGMENTS * MIB, ofLog().totalBytes / LOGS_IN_A_DISK);
         int segmentBytes = (int) Math.min(full.segmentBytes(), logBytes / FEWEST_SEGMENTS / MIB * MIB);
         return new Limits(
                 segmentBytes,
@@ -76,43 +94,47 @@ final class DiskRoom {
                 full.snapshotBytesPerSecond());
     }
 
-    private long freeBytes() {
-        return Math.min(folder.getUsableSpace(), underLimitBytes);
+    private Space ofRows() {
+        Space disk = spaceAt(folder.resolve("stores"));
+        return new Space(disk.totalBytes, disk.freeBytes - reservedForRows.getAsLong());
     }
 
-    /**
-     * A log that has swollen shrinks only as it is written to. Once it has stopped growing its excess counts as room, or the orders
-     * that would shrink it would be refused.
-     */
-    private long usedBytes(Path folder) {
-        long logBytes = sizeOf(folder.resolve("log"));
-        samplesSinceLogGrew = logBytes > lastLogBytes ? 0 : samplesSinceLogGrew + 1;
-        lastLogBytes = logBytes;
-        long excess = Math.max(0, logBytes - limitBytes / LOGS_IN_A_LIMIT);
-        return sizeOf(folder) - (samplesSinceLogGrew < SAMPLES_UNTIL_STILL ? 0 : excess);
+    private Space ofLog() {
+        return spaceAt(folder.resolve("log"));
+    }
+
+    /** A folder that does not exist yet will be made on its parent's disk. */
+    private Space spaceAt(Path path) {
+        File place = path.toFile();
+        while (!place.exists() && place.getParentFile() != null) {
+            place = place.getParentFile();
+        }
+        return new Space(
+                Math.min(place.getTotalSpace(), limitBytes), Math.min(place.getUsableSpace(), underLimitBytes));
     }
 
     /** A snapshot's hard links count once, and files come and go meanwhile. */
     private static long sizeOf(Path folder) {
         Map<Object, Long> sizes = new HashMap<>();
         try {
-            Files.walkFileTree(folder.resolve("."), new SimpleFileVisitor<>() {
-                @Override
-                public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
-                    sizes.put(attributes.fileKey(), attributes.size());
-                    return FileVisitResult.CONTINUE;
-                }
+            Files.walkFileTree(
+                    folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+                        @Override
+                        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+                            sizes.put(attributes.fileKey(), attributes.size());
+                            return FileVisitResult.CONTINUE;
+                        }
 
-                @Override
-                public FileVisitResult visitFileFailed(Path file, IOException gone) {
-                    return FileVisitResult.CONTINUE;
-                }
+                        @Override
+                        public FileVisitResult visitFileFailed(Path file, IOException gone) {
+                            return FileVisitResult.CONTINUE;
+                        }
 
-                @Override
-                public FileVisitResult postVisitDirectory(Path directory, IOException gone) {
-                    return FileVisitResult.CONTINUE;
-                }
-            });
+                        @Override
+                        public FileVisitResult postVisitDirectory(Path directory, IOException gone) {
+                            return FileVisitResult.CONTINUE;
+                        }
+                    });
         } catch (IOException e) {
             throw new AssertionError("the visitor passes over every failure", e);
         }

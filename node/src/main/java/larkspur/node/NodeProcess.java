@@ -103,8 +103,9 @@ final class NodeProcess {
             ProviderRegions regions) {
         network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-        DiskStores folder =
-                new DiskStores(loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits());
+        DiskStores folder = new DiskStores(
+                loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits(), room::isShort);
+        room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         if (!map.equals(News.getDefaultInstance())) {
             MapFile.save(folder.disk(), map);

@@ -76,6 +76,7 @@ final class Reports {
                     .setService(status.id().name())
                     .setShard(status.id().shard())
                     .setReady(status.ready())
+                    .setDamaged(status.damaged())
                     .addAllWaitingFor(status.waitingFor())
                     .setCommitIndex(status.commitIndex())
                     .setCheckpointIndex(status.checkpointIndex());

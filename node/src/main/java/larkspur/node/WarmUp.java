@@ -16,9 +16,11 @@ final class WarmUp {
 
     /** The log gets half of the time at most. A slow disk does the rest at later starts, or as the log grows. */
     static void run(Path dataDir, DiskRoom room, Duration longest) throws InterruptedException {
+        long startNanos = System.nanoTime();
+        // Even with no time to add spares, those that a smaller log has no use for must go.
+        prepareLog(dataDir, room, longest.dividedBy(2));
+        room.measure();
         if (longest.isPositive() && !room.isShort()) {
-            long startNanos = System.nanoTime();
-            prepareLog(dataDir, room, longest.dividedBy(2));
             Rehearsal.run(dataDir, longest.minusNanos(System.nanoTime() - startNanos));
         }
     }

@@ -23,6 +23,14 @@ public interface Disk {
     /** Deletes a file, or a folder and all it holds, if it is there. A crash may leave part of a folder. */
     void delete(String path);
 
+    /**
+     * How many bytes work that can wait, such as a merge or a snapshot, may add under a folder that exists. It leaves room for the
+     * writes that can't wait, and is negative once they are using that.
+     */
+    default long spareBytes(String folder) {
+        return Long.MAX_VALUE;
+    }
+
     /** An open file. */
     interface File extends AutoCloseable {
         long size();

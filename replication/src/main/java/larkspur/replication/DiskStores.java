@@ -6,20 +6,24 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.storage.FileDisk;
+import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
 
 /** A node's stores on real files and threads. */
 public final class DiskStores implements AutoCloseable {
     private final List<ExecutorService> threads = new ArrayList<>();
-    /** Closing a store ends its merge, so this is closed after the stores. */
-    private final ExecutorService merges = newThread("merges");
+    /** Closing a store ends its merges, so these are closed after the stores. */
+    private final ExecutorService usualMerges = newThread("merges");
 
+    private final ExecutorService reliefMerges = newThread("relief-merges");
+    private final Merges merges;
     private final FileDisk disk;
     private final RaftStores stores;
 
@@ -34,7 +38,21 @@ public final class DiskStores implements AutoCloseable {
 
     public DiskStores(
             Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
+        this(loop, ticker, network, node, folder, random, limits, () -> false);
+    }
+
+    /** @param shortOfDisk whether orders are being refused for want of room. Any thread may ask */
+    public DiskStores(
+            Loop loop,
+            Ticker ticker,
+            Network network,
+            int node,
+            Path folder,
+            RandomGenerator random,
+            Limits limits,
+            BooleanSupplier shortOfDisk) {
         disk = new FileDisk(folder);
+        merges = new Merges(usualMerges, reliefMerges, shortOfDisk);
         SortedEngine engine = new SortedEngine(disk, merges);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
     }
@@ -46,6 +64,11 @@ public final class DiskStores implements AutoCloseable {
     /** The node's folder, for what else it keeps there. */
     public Disk disk() {
         return disk;
+    }
+
+    /** See {@link Merges#reservedBytes}. */
+    public long reservedBytes() {
+        return merges.reservedBytes();
     }
 
     private Executor thread(String name) {
@@ -64,7 +87,8 @@ public final class DiskStores implements AutoCloseable {
     public void close() {
         threads.forEach(ExecutorService::close);
         stores.closeFiles();
-        merges.close();
+        usualMerges.close();
+        reliefMerges.close();
         disk.close();
     }
 }

@@ -23,6 +23,9 @@ final class Host {
     /** Reads and writes snapshots' files. */
     final Worker snapshotWorker;
 
+    /** Reads a snapshot through before it is sent. That takes as long as the store is large, so no chunk may wait behind it. */
+    final Worker verifyWorker;
+
     /** The nodes whose disks an operator has declared gone, also those of which the directory has yet to agree. */
     final Set<Integer> gone = new HashSet<>();
 
@@ -40,6 +43,7 @@ final class Host {
         this.commit = new GroupCommit(machine.ticker(), machine.network(), log);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");
+        this.verifyWorker = worker(machine, "verifies");
         this.readers =
                 Stream.generate(() -> worker(machine, "reads")).limit(READERS).toList();
     }

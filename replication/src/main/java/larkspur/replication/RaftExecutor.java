@@ -26,7 +26,10 @@ final class RaftExecutor implements RaftNodeExecutor {
     private static final int RAFT_MILLIS_PER_PULSE = 500;
     private static final int PULSES_PER_RAFT_SECOND = 1000 / RAFT_MILLIS_PER_PULSE;
     private static final int SILENCE_RAFT_SECONDS = 9;
-    private static final int SHORTEST_ELECTION_PULSES = 4;
+
+    /** Longer than the votes take between nodes whose syncs take 60 ms, or a sound election would be begun again. */
+    private static final int SHORTEST_ELECTION_PULSES = 6;
+
     private static final int LONGEST_ELECTION_PULSES = 12;
     /** A node whose loop keeps running late gives its elections this many times as long. */
     private static final int STRAINED_SLOWNESS = 3;

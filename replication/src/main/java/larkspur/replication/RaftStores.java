@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,7 +22,6 @@ import larkspur.storage.Corruption;
 import larkspur.storage.Rows;
 import larkspur.storage.SharedLog;
 import larkspur.storage.StoreFolder;
-import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,10 +37,15 @@ public final class RaftStores implements Stores {
     private final Host host;
     private final SnapshotFetcher fetcher;
     private final SnapshotSender sender;
+    private final Upkeep upkeep;
+
+    /** Why the log may lack entries. With peers the node is then just one with an old disk, which the start gate makes safe. */
+    private final Optional<Corruption> logDamage;
+
     private final Map<GroupId, Replica> replicas = new LinkedHashMap<>();
     private final Map<String, Replica> byName = new HashMap<>();
     private final Map<String, Membership> recorded = new HashMap<>();
-    /** Folders that were found at the start. Only a replica that is open can tell whether it may go. */
+    /** Stores that had a folder or entries at the start. Only a replica that is open can tell whether it may go. */
     private final Set<String> unopened;
     /** What to do for each once its folder is gone. */
     private final Map<GroupId, Runnable> deleting = new HashMap<>();
@@ -49,29 +54,27 @@ public final class RaftStores implements Stores {
     private final List<HandOver> handOvers = new ArrayList<>();
     private List<Integer> awaited = List.of();
     private Screen screen = (_, _) -> true;
+    private List<GroupId> damaged = List.of();
 
     /** Recovers the log, which blocks. */
     public RaftStores(Machine machine, Limits limits) {
-        host = new Host(machine, limits, recoverLog(machine, limits));
-        StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
+        SharedLog log = new SharedLog(
+                machine.disk(), Host.worker(machine, "log"), limits.segmentBytes(), limits.keptSegments());
+        host = new Host(machine, limits, log);
         unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
+        if (log.isBlank() && unopened.isEmpty()) {
+            log.begin();
+        }
+        logDamage = log.isBlank() ? Optional.of(new Corruption("The log is missing or empty")) : log.damage();
+        logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));
+        unopened.addAll(log.groupsWithEntries());
+        StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
+        upkeep = new Upkeep(host);
         fetcher = new SnapshotFetcher(host);
         sender = new SnapshotSender(host);
         machine.network().listen(Network.Topic.REPLICATION, this::receive);
         machine.network().onUnreachable(node -> List.copyOf(replicas.values()).forEach(replica -> replica.doubt(node)));
         host.pulse.start(machine.loop(), this::onPulse);
-    }
-
-    /** Without its log a node is just one with an old disk, which the start gate makes safe. */
-    private static SharedLog recoverLog(Machine machine, Limits limits) {
-        Worker worker = Host.worker(machine, "log");
-        try {
-            return new SharedLog(machine.disk(), worker, limits.segmentBytes(), limits.keptSegments());
-        } catch (Corruption damage) {
-            LOG.error("{}. It is set aside, and what it held must come from peers", damage.getMessage());
-            SharedLog.setAside(machine.disk());
-            return new SharedLog(machine.disk(), worker, limits.segmentBytes(), limits.keptSegments());
-        }
     }
 
     @Override
@@ -90,6 +93,9 @@ public final class RaftStores implements Stores {
     private void open(Group group, Function<Store, Store.Leader> onLeading) {
         if (!group.hasPeers()) {
             SharedLog.requireNoneSetAside(host.machine.disk());
+            if (logDamage.isPresent()) {
+                throw logDamage.get().withoutOtherCopy();
+            }
         }
         Replica replica = new Replica(host, group, fetcher, onLeading);
         replicas.put(group.id(), replica);
@@ -99,7 +105,10 @@ public final class RaftStores implements Stores {
     }
 
     private void deleteIfDismissed(Replica replica) {
-        if (replica.group().isDismissed() && !fetcher.isFetchingFor(replica) && !sender.isServing(replica)) {
+        if (replica.group().isDismissed()
+                && !replica.isReplacingRows()
+                && !fetcher.isFetchingFor(replica)
+                && !sender.isServing(replica)) {
             GroupId id = replica.group().id();
             replicas.remove(id);
             byName.remove(replica.name());
@@ -180,8 +189,7 @@ public final class RaftStores implements Stores {
             case ANSWER -> replica.receive(from, message.getAnswer());
             case SUPERSEDED -> replica.receive(from, message.getSuperseded());
             case UNKNOWN_TICKET -> replica.gate().ticketRefused(from);
-            case SNAPSHOT_REQUEST ->
-                sender.offer(replica, from, message.getSnapshotRequest().getRound());
+            case SNAPSHOT_REQUEST -> sender.offer(replica, from, message.getSnapshotRequest());
             case CHUNK_REQUEST -> sender.serve(replica, from, message.getChunkRequest());
             case MANIFEST -> fetcher.receive(message.getManifest());
             case CHUNK -> fetcher.receive(message.getChunk());
@@ -199,10 +207,35 @@ public final class RaftStores implements Stores {
         host.uptake.onPulse(replicas.values());
         fetcher.onPulse();
         sender.onPulse();
+        upkeep.onPulse(replicas.values());
         beginMostUrgentCheckpoint();
+        if (host.pulse.isSecond()) {
+            host.log.shrink(this::isStalled);
+        }
         finishHandOvers();
         if (host.pulse.now() % WARNING_PULSES == 0) {
             reportAwaited();
+            reportDamaged();
+        }
+    }
+
+    private boolean isStalled(String store) {
+        Replica replica = byName.get(store);
+        return replica == null || replica.isStalled();
+    }
+
+    private void reportDamaged() {
+        List<GroupId> before = damaged;
+        damaged = replicas.values().stream()
+                .filter(replica -> !fetcher.isFetchingFor(replica))
+                .map(Replica::status)
+                .filter(ReplicaStatus::damaged)
+                .map(ReplicaStatus::id)
+                .toList();
+        if (!before.containsAll(damaged)) {
+            LOG.error(
+                    "The rows of {} are damaged here, and no peer has offered sound ones. Delete nothing: they may be the last copy",
+                    damaged);
         }
     }
 

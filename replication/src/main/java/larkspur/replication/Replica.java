@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import com.google.protobuf.ByteString;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.replication.Stores.Leadership;
 import larkspur.replication.Stores.ReplicaStatus;
@@ -19,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's copy of one store. It joins the gate, Raft, the log and the rows, and applies what is committed. */
+/**
+ * This node's copy of one store. It joins the gate, Raft, the log and the rows, and applies what is committed.
+ *
+ * <p>One whose rows are lost keeps its log, and so still votes and knows how far the group had got. It applies and serves nothing
+ * until it has a snapshot. If it is elected, it passes its log on and hands over. A group without any sound rows therefore stops.
+ */
 final class Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
@@ -46,6 +52,10 @@ final class Replica {
     private boolean readyASecondAgo;
     private boolean busy = true;
     private boolean installing;
+
+    /** Its rows are lost, and the entries that wait for new ones are as many as the log can carry forward. */
+    private boolean takesNoEntries;
+
     /** Null until the gate opens, and while a snapshot is installed. */
     private @Nullable Consensus consensus;
 
@@ -81,22 +91,35 @@ final class Replica {
 
     /** Takes rows that were just opened, and makes the log go on from them. */
     private void adopt(Rows opened) {
-        Position checkpoint = opened.checkpoint();
-        if (!log.holds(checkpoint)) {
-            if (!group.hasPeers()) {
-                throw new Corruption(
-                        "The rows and the log of " + group.name() + " don't meet, and it has no other copy");
-            }
-            log.reset(checkpoint);
+        rows = opened;
+        if (!log.holds(opened.checkpoint())) {
+            meetLog();
         }
+        Position checkpoint = rows.checkpoint();
         if (group.hasPeers()) {
             // Release 0.1.0 could seal an entry that was too large to send. No peer has it, so it never committed.
             log.dropOversized(checkpoint.index(), Network.MOST_MESSAGE_BYTES);
         }
-        rows = opened;
         group.roster().load(rows, log);
         checkpointer = new Checkpointer(host, rows, log);
         lineage = host.machine.random().nextLong();
+    }
+
+    /** Of rows and a log that don't meet, the one that has got further is kept. */
+    private void meetLog() {
+        Corruption gap = new Corruption("The rows and the log of " + group.name() + " don't meet");
+        if (!group.hasPeers()) {
+            throw gap.withoutOtherCopy();
+        }
+        // Raft can't go on from a base that may yet be replaced.
+        if (rows.checkpoint().index() < log.base().index()
+                && log.knownCommitted() >= log.base().index()) {
+            LOG.error("{}. This replica serves nothing until a peer has sent it later rows", gap.getMessage());
+            rows.database().close();
+            rows = Rows.lost(log.base());
+        } else {
+            log.reset(rows.checkpoint());
+        }
     }
 
     void start() {
@@ -133,7 +156,9 @@ final class Replica {
             if (message.hasAppended() || message.hasVoteRequest()) {
                 message.setPlan(group.assignment().plan());
             }
-            message.setCanLead(isReady() && mayStand()).setNotYet(needsTurn() && !host.uptake.hasInvited(this));
+            message.setCanLead(isReady() && mayStand())
+                    .setNotYet(needsTurn() && !host.uptake.hasInvited(this))
+                    .setRowsLost(rows.areLost());
             gate.pass(node, message);
         }
     }
@@ -179,6 +204,9 @@ final class Replica {
             consensus.askForPreVote(from);
             return;
         }
+        if (takesNoEntries && message.getAppend().getEntriesCount() > 0) {
+            return;
+        }
         consensus.receive(from, message);
         if (message.hasAppend() && message.getTerm() == consensus.term()) {
             Raft.Append append = message.getAppend();
@@ -189,7 +217,8 @@ final class Replica {
             // A replica that has just installed a snapshot would otherwise fetch another for the leader's next
             // checkpoint.
             boolean leaderIsMistaken = append.getPresumedBlank() && commitIndex() > 0;
-            if (append.getOldest() && !leaderIsMistaken && lacks(Positions.read(append.getPrevious()))) {
+            boolean behind = append.getOldest() && !leaderIsMistaken && lacks(Positions.read(append.getPrevious()));
+            if ((behind || rows.areLost()) && !message.getRowsLost()) {
                 fetcher.fetch(this, from);
             }
         }
@@ -214,6 +243,7 @@ final class Replica {
     private boolean outranks(int rival, Raft request) {
         // By maps of two ages each could outrank the other, and they would ask each other for ever.
         return mayStand()
+                && !rows.areLost()
                 && request.getPlan() <= group.assignment().plan()
                 && group.assignment().rank(group.self()) < group.assignment().rank(rival)
                 && log.last().reaches(Positions.read(request.getVoteRequest().getLast()));
@@ -233,6 +263,7 @@ final class Replica {
             readyASecondAgo = leadership() != null && isReady();
             indexASecondAgo = log.lastIndex();
         }
+        takesNoEntries = rows.areLost() && log.pinnedBytes() > host.limits.segmentBytes() / 2;
         checkpointer.onPulse();
         if (reign != null) {
             reign.onPulse();
@@ -264,7 +295,7 @@ final class Replica {
             store.seal();
         }
         if (reign != null) {
-            reign.considerHandOver(host.isLeaving());
+            reign.considerHandOver(mustHandOver());
         }
     }
 
@@ -280,15 +311,15 @@ final class Replica {
         LeaderStore store = reign.store();
         if (store == null) {
             // A node that is about to hand on need not load its work first.
-            reign.considerHandOver(host.isLeaving());
+            reign.considerHandOver(mustHandOver());
         } else if (store.runReadyTasks()) {
             host.commit.hurryAnswers();
         }
         reign.proceed();
-        if (reign.wantsHandOver(host.isLeaving())) {
+        if (reign.wantsHandOver(mustHandOver())) {
             host.commit.include(this);
         }
-        if (reign.awaitsStore() && rows.applied().term() == consensus.term()) {
+        if (reign.awaitsStore() && !rows.areLost() && rows.applied().term() == consensus.term()) {
             reign.serve(
                     new LeaderStore(
                             consensus, rows, host::nextReader, !gate.hasStayedUp(), () -> host.commit.include(this)),
@@ -296,12 +327,16 @@ final class Replica {
         }
     }
 
+    private boolean mustHandOver() {
+        return host.isLeaving() || rows.areLost();
+    }
+
     private void apply() {
         // A lone replica's entries are committed before they are synced.
         long target = Math.min(commitIndex(), log.syncedIndex());
         group.roster().committedUpTo(target);
         LeaderStore store = leaderStore();
-        for (long bytes = 0; rows.applied().index() < target && !checkpointer.isFull(); ) {
+        for (long bytes = 0; rows.applied().index() < target && !rows.areLost() && !checkpointer.isFull(); ) {
             if (bytes > APPLY_BYTES) {
                 host.commit.include(this);
                 break;
@@ -332,12 +367,17 @@ final class Replica {
     }
 
     /** Whether a committed entry is out of this replica's reach, short of a snapshot. */
-    boolean lacks(Position committed) {
+    private boolean lacks(Position committed) {
         return committed.index() > commitIndex() && !log.holds(committed);
     }
 
+    /** Whether a snapshot at this entry would help, and would take away no committed entry. */
+    boolean needs(Position snapshot) {
+        return lacks(snapshot) || (rows.areLost() && log.holds(snapshot));
+    }
+
     /**
-     * Swaps in the incoming snapshot, which it must {@link #lacks lack}. Raft stops meanwhile and starts afresh, as after a
+     * Swaps in the incoming snapshot, which it must {@link #needs need}. Raft stops meanwhile and starts afresh, as after a
      * crash with a sound disk.
      */
     void install(int sourceTerm, Runnable done) {
@@ -346,15 +386,34 @@ final class Replica {
         if (sourceTerm > log.term()) {
             log.vote(sourceTerm, GroupLog.NO_VOTE);
         }
+        reopen(folder::install, done);
+    }
+
+    /**
+     * Gives up rows in which background work has found damage. The node goes on, since no answer depended on it.
+     *
+     * @param lineageThen the {@link #lineage} when that work began
+     */
+    void loseRows(Corruption damage, long lineageThen) {
+        if (!group.hasPeers()) {
+            LOG.error("{}. No peer has a copy, so the node will stop if it needs those rows", damage.getMessage());
+        } else if (lineageThen == lineage && !installing && !fetcher.isFetchingFor(this)) {
+            suspend();
+            reopen(() -> folder.giveUp(damage), () -> {});
+        }
+    }
+
+    private void reopen(Supplier<Rows> next, Runnable done) {
         Rows old = rows;
         host.rowsWorker.call(
                 () -> {
                     old.database().close();
-                    return folder.install();
+                    return next.get();
                 },
-                installed -> {
+                opened -> {
                     installing = false;
-                    adopt(installed);
+                    takesNoEntries = false;
+                    adopt(opened);
                     startConsensus();
                     done.run();
                 });
@@ -393,6 +452,7 @@ final class Replica {
 
     private boolean isReady() {
         return consensus != null
+                && !rows.areLost()
                 && gate.isPastFloor()
                 && !fetcher.isFetchingFor(this)
                 && rows.applied().index() + Followers.NEAR_ENTRIES >= Math.max(leadersCommitIndex, commitIndex());
@@ -447,16 +507,26 @@ final class Replica {
                 group.id(),
                 leadership(),
                 isReady() && isVoter(),
+                rows.areLost(),
                 gate.waitingFor(),
                 group.roster().committed(),
                 commitIndex(),
                 rows.checkpoint().index());
     }
 
-    /** Null while a snapshot is installed. */
+    /** Null while they are being replaced, or are lost. */
     @Nullable
     Rows rows() {
-        return installing ? null : rows;
+        return installing || rows.areLost() ? null : rows;
+    }
+
+    boolean isReplacingRows() {
+        return installing;
+    }
+
+    /** Whether a checkpoint would cover no more of its log than the last one does. */
+    boolean isStalled() {
+        return !installing && rows.applied().equals(rows.checkpoint());
     }
 
     double checkpointUrgency() {

@@ -39,7 +39,8 @@ final class Roster {
 
     /** Reads what rows that were just opened hold, and the log that goes on from them. */
     void load(Rows rows, GroupLog log) {
-        Membership stored = parse(rows.database().get(ROW));
+        // Without its row it is like an empty disk, which learns the members at the start gate.
+        Membership stored = rows.areLost() ? null : parse(rows.database().get(ROW));
         if (stored != null) {
             learn(stored);
         }

@@ -1,10 +1,13 @@
 package larkspur.replication;
 
 import java.nio.ByteBuffer;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
 import larkspur.replication.v1.Chunk;
 import larkspur.replication.v1.ChunkRequest;
 import larkspur.replication.v1.Envelope;
@@ -20,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Pulls snapshots, for one of the node's replicas at a time and one chunk at a time. A large one takes longer than its source
  * keeps its log, so it comes in rounds. Each fetches only the files that are new, until a round is short enough that the log
- * still goes on from it.
+ * still goes on from it. One whose source falls silent is put aside, and goes on from where it was if that source comes back.
  */
 final class SnapshotFetcher {
     static final int PATIENCE_PULSES = 5 * Pulse.PER_SECOND;
@@ -29,8 +32,19 @@ final class SnapshotFetcher {
     private static final int SHORT_ROUND_PULSES = 2 * Pulse.PER_SECOND;
     private static final int MOST_ROUNDS = 6;
 
+    /** Lets another replica have its turn. */
+    private static final int REST_PULSES = Pulse.PER_SECOND / 2;
+
+    /** Each try has the source read the whole store, and room is not made in a moment. */
+    private static final int REST_FOR_ROOM_PULSES = 30 * Pulse.PER_SECOND;
+
+    private static final int KEPT_ASIDE_PULSES = 300 * Pulse.PER_SECOND;
+
+    private record Aside(Transfer transfer, long since, int restPulses) {}
+
     private final Host host;
     private final Disk disk;
+    private final Map<String, Aside> aside = new LinkedHashMap<>();
     private @Nullable Transfer transfer;
 
     SnapshotFetcher(Host host) {
@@ -40,11 +54,17 @@ final class SnapshotFetcher {
 
     /** Does nothing if it is busy. The leader's next heartbeat brings the replica here again. */
     void fetch(Replica replica, int source) {
-        if (transfer == null) {
-            LOG.info("Fetching a snapshot of {} from node {}", replica.name(), source);
-            transfer = new Transfer(replica, source);
-            transfer.nextRound();
+        Aside earlier = aside.get(replica.name());
+        if (transfer != null || (earlier != null && host.pulse.now() - earlier.since < earlier.restPulses)) {
+            return;
         }
+        LOG.info("Fetching a snapshot of {} from node {}", replica.name(), source);
+        aside.remove(replica.name());
+        boolean resumes =
+                earlier != null && earlier.transfer.replica.equals(replica) && earlier.transfer.source == source;
+        transfer = earlier != null && resumes ? earlier.transfer : new Transfer(replica, source);
+        transfer.roundsLeft = MOST_ROUNDS;
+        transfer.nextRound();
     }
 
     boolean isFetchingFor(Replica replica) {
@@ -67,6 +87,13 @@ final class SnapshotFetcher {
         if (transfer != null) {
             transfer.onPulse();
         }
+        aside.values().removeIf(each -> {
+            boolean expired = host.pulse.now() - each.since > KEPT_ASIDE_PULSES;
+            if (expired) {
+                host.snapshotWorker.run(() -> disk.delete(each.transfer.folder), () -> {});
+            }
+            return expired;
+        });
     }
 
     private final class Transfer {
@@ -74,7 +101,10 @@ final class SnapshotFetcher {
         private final int source;
         private final String folder;
         private final long startedAt = host.pulse.now();
-        private final Set<Manifest.File> fetched = new HashSet<>();
+
+        /** How much of each file is on the disk. A file is in here once it exists. */
+        private final Map<Manifest.File, Long> fetched = new HashMap<>();
+
         private Round round =
                 Round.newBuilder().setTransfer(host.machine.random().nextLong()).build();
         private Manifest manifest = Manifest.getDefaultInstance();
@@ -85,6 +115,7 @@ final class SnapshotFetcher {
         private long heardAt;
         private long roundStartedAt;
         private long fetchedBytes;
+        private int roundsLeft;
 
         Transfer(Replica replica, int source) {
             this.replica = replica;
@@ -93,10 +124,18 @@ final class SnapshotFetcher {
         }
 
         void nextRound() {
-            round = round.toBuilder().setNumber(round.getNumber() + 1).build();
+            // A round that was never answered keeps its number, since the source may have done the work for it.
+            round = round.toBuilder()
+                    .setNumber(manifest.getRound().getNumber() + 1)
+                    .build();
             roundStartedAt = host.pulse.now();
-            ask(Envelope.newBuilder()
-                    .setSnapshotRequest(SnapshotRequest.newBuilder().setRound(round)));
+            ask(requestForRound());
+        }
+
+        private Envelope.Builder requestForRound() {
+            return Envelope.newBuilder()
+                    .setSnapshotRequest(
+                            SnapshotRequest.newBuilder().setRound(round).setLineage(manifest.getLineage()));
         }
 
         private void ask(Envelope.Builder request) {
@@ -108,11 +147,13 @@ final class SnapshotFetcher {
 
         void onPulse() {
             if (unanswered == null) {
-                return;
-            }
-            if (host.pulse.now() - heardAt > PATIENCE_PULSES) {
+                // The source keeps its export, and its log, only for a reader that it hears from.
+                if (host.pulse.isSecond() && host.pulse.now() - heardAt > Pulse.PER_SECOND) {
+                    replica.send(source, requestForRound());
+                }
+            } else if (host.pulse.now() - heardAt > PATIENCE_PULSES) {
                 LOG.warn("Node {} stopped sending its snapshot of {}", source, replica.name());
-                discard();
+                putAside(REST_PULSES);
             } else if (host.pulse.now() - askedAt > Pulse.PER_SECOND / 4) {
                 askedAt = host.pulse.now();
                 replica.send(source, unanswered);
@@ -120,39 +161,70 @@ final class SnapshotFetcher {
         }
 
         void receive(Manifest next) {
-            if (unanswered == null
-                    || !unanswered.hasSnapshotRequest()
-                    || !next.getRound().equals(round)) {
+            if (unanswered == null || !next.getRound().equals(round)) {
                 return;
             }
             heardAt = host.pulse.now();
-            if (next.getFilesCount() == 0) {
+            if (next.getFilesCount() == 0 || !unanswered.hasSnapshotRequest()) {
                 return;
             }
-            unanswered = null;
             boolean sameFiles = next.getLineage() == manifest.getLineage();
-            fetched.removeIf(file -> !sameFiles
-                    || !file.getName().endsWith(Database.IMMUTABLE_SUFFIX)
-                    || !next.getFilesList().contains(file));
+            fetched.keySet()
+                    .removeIf(file -> !sameFiles
+                            || !file.getName().endsWith(Database.IMMUTABLE_SUFFIX)
+                            || !next.getFilesList().contains(file));
             manifest = next;
-            Set<String> kept = fetched.stream().map(Manifest.File::getName).collect(Collectors.toSet());
-            host.snapshotWorker.run(
+            Set<String> kept =
+                    fetched.keySet().stream().map(Manifest.File::getName).collect(Collectors.toSet());
+            useDisk(
                     () -> disk.list(folder).stream()
                             .filter(name -> !kept.contains(name))
                             .forEach(name -> disk.delete(folder + "/" + name)),
                     () -> fetchFile(0));
         }
 
+        /** Goes on after the work if the rest of the snapshot has room. Neither a lack of that nor a failed write stops the node. */
+        private void useDisk(Runnable work, Runnable then) {
+            unanswered = null;
+            long wantedBytes = manifest.getFilesList().stream()
+                    .mapToLong(file -> file.getSize() - fetched.getOrDefault(file, 0L))
+                    .sum();
+            host.snapshotWorker.<Runnable>call(
+                    () -> {
+                        try {
+                            work.run();
+                            return wantedBytes <= replica.folder().spareBytes()
+                                    ? then
+                                    : () -> waitForRoom("the disk has no room for it");
+                        } catch (StorageFailure failure) {
+                            return () -> waitForRoom(String.valueOf(failure.getMessage()));
+                        }
+                    },
+                    Runnable::run);
+        }
+
+        private void waitForRoom(String reason) {
+            LOG.warn("The snapshot of {} is put off, and will be tried again: {}", replica.name(), reason);
+            fetched.clear();
+            host.snapshotWorker.run(() -> disk.delete(folder), () -> putAside(REST_FOR_ROOM_PULSES));
+        }
+
+        private void putAside(int restPulses) {
+            aside.put(replica.name(), new Aside(this, host.pulse.now(), restPulses));
+            transfer = null;
+        }
+
         private void fetchFile(int first) {
-            for (int file = first; file < manifest.getFilesCount(); file++) {
-                if (!fetched.contains(manifest.getFiles(file))) {
-                    askForChunk(file, 0);
+            for (int number = first; number < manifest.getFilesCount(); number++) {
+                Manifest.File file = manifest.getFiles(number);
+                if (fetched.getOrDefault(file, -1L) < file.getSize()) {
+                    askForChunk(number, fetched.getOrDefault(file, 0L));
                     return;
                 }
             }
-            if (host.pulse.now() - roundStartedAt > SHORT_ROUND_PULSES && round.getNumber() < MOST_ROUNDS) {
+            if (host.pulse.now() - roundStartedAt > SHORT_ROUND_PULSES && --roundsLeft > 0) {
                 nextRound();
-            } else if (replica.lacks(Positions.read(manifest.getPosition()))) {
+            } else if (replica.needs(Positions.read(manifest.getPosition()))) {
                 replica.install(manifest.getTerm(), this::installed);
             } else {
                 discard();
@@ -163,6 +235,7 @@ final class SnapshotFetcher {
             ask(Envelope.newBuilder()
                     .setChunkRequest(ChunkRequest.newBuilder()
                             .setRound(round)
+                            .setExport(manifest.getExport())
                             .setFile(file)
                             .setOffset(offset)));
         }
@@ -173,21 +246,20 @@ final class SnapshotFetcher {
                 return;
             }
             byte[] data = chunk.getData().toByteArray();
-            if (Checksum.of(data) != chunk.getCrc32C()) {
+            boolean garbled = Checksum.of(data) != chunk.getCrc32C();
+            if (garbled) {
                 LOG.warn("A chunk of {} from node {} failed its checksum", replica.name(), source);
+            }
+            if (garbled || chunk.getAlreadySent()) {
+                ask(Envelope.newBuilder().setChunkRequest(request.toBuilder().setAttempt(request.getAttempt() + 1)));
                 return;
             }
-            unanswered = null;
+            heardAt = host.pulse.now();
             fetchedBytes += data.length;
             Manifest.File file = manifest.getFiles(request.getFile());
-            long end = request.getOffset() + data.length;
-            host.snapshotWorker.run(() -> write(file, request.getOffset(), data), () -> {
-                if (end < file.getSize()) {
-                    askForChunk(request.getFile(), end);
-                } else {
-                    fetched.add(file);
-                    fetchFile(request.getFile() + 1);
-                }
+            useDisk(() -> write(file, request.getOffset(), data), () -> {
+                fetched.put(file, request.getOffset() + data.length);
+                fetchFile(request.getFile());
             });
         }
 

@@ -4,25 +4,31 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import larkspur.platform.Disk;
 import larkspur.replication.v1.Chunk;
 import larkspur.replication.v1.ChunkRequest;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Manifest;
 import larkspur.replication.v1.Round;
+import larkspur.replication.v1.SnapshotRequest;
 import larkspur.storage.Checksum;
+import larkspur.storage.Corruption;
 import larkspur.storage.Database;
 import larkspur.storage.Rows;
+import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
 
 /** Serves snapshots from exported files, which later checkpoints leave alone, at a rate that the node's peers share. */
 final class SnapshotSender {
     private static final int LEASE_PULSES = 2 * SnapshotFetcher.PATIENCE_PULSES;
-    private static final int REPEAT_PULSES = Pulse.PER_SECOND / 2;
     /** Of the full rate. */
     private static final double LEAST_PACE = 0.25;
     /** In usual chunks. */
     private static final int LARGEST_CHUNK = 8;
+
+    /** Raft's messages to the reader wait behind a chunk, and it gives its leader up after 1.1 s. */
+    private static final double LONGEST_CHUNK_SECONDS = 0.75;
 
     private record Reader(Replica replica, int node) {
         String folder() {
@@ -32,8 +38,10 @@ final class SnapshotSender {
 
     private static final class Export {
         final Round round;
+        final long id;
         long usedAt;
         long askedAtNanos;
+        long chunkBytes;
         /** A worker is using the folder, so it must stay, and further requests can wait. */
         boolean busy = true;
 
@@ -43,7 +51,8 @@ final class SnapshotSender {
         @Nullable
         ChunkRequest served;
 
-        Export(Round round, long nowNanos) {
+        Export(Round round, long id, long nowNanos) {
+            this.id = id;
             this.askedAtNanos = nowNanos;
             this.round = round;
         }
@@ -60,17 +69,21 @@ final class SnapshotSender {
         this.nextChunkNanos = host.machine.loop().nanoTime();
     }
 
-    void offer(Replica replica, int node, Round round) {
+    void offer(Replica replica, int node, SnapshotRequest request) {
+        Round round = request.getRound();
         Reader reader = new Reader(replica, node);
         Export export = exports.get(reader);
         Rows rows = replica.rows();
         if (rows != null && (export == null || (!export.busy && supersedes(round, export.round)))) {
-            export = new Export(round, host.machine.loop().nanoTime());
+            export = new Export(
+                    round, host.machine.random().nextLong(), host.machine.loop().nanoTime());
             exports.put(reader, export);
-            prepare(reader, export, rows.database());
+            prepare(reader, export, rows.database(), request.getLineage() == replica.lineage());
         }
         if (export != null && export.round.equals(round)) {
             sendManifest(reader, export);
+        } else if (export != null && export.busy) {
+            askForPatience(reader, round);
         }
     }
 
@@ -82,8 +95,11 @@ final class SnapshotSender {
         return next.getTransfer() != last.getTransfer() || next.getNumber() > last.getNumber();
     }
 
-    private void prepare(Reader reader, Export export, Database database) {
-        Manifest.Builder manifest = Manifest.newBuilder().setRound(export.round).setLineage(reader.replica.lineage());
+    private void prepare(Reader reader, Export export, Database database, boolean verified) {
+        Manifest.Builder manifest = Manifest.newBuilder()
+                .setRound(export.round)
+                .setExport(export.id)
+                .setLineage(reader.replica.lineage());
         Runnable link = () -> {
             disk.delete(reader.folder());
             database.export(reader.folder());
@@ -94,37 +110,76 @@ final class SnapshotSender {
                 }
             }
         };
-        Runnable verify = () -> {
-            // Later rounds must be short, and add only files that were written moments ago.
-            if (export.round.getNumber() == 1) {
-                reader.replica.folder().verify(reader.node);
-            }
+        Runnable offer = () -> {
+            export.manifest = manifest.setTerm(reader.replica.term()).build();
+            export.busy = false;
+            sendManifest(reader, export);
         };
+        Supplier<Runnable> verify = () -> {
+            reader.replica.folder().verify(reader.node);
+            return offer;
+        };
+        // Later rounds must be short, and add only files that were written moments ago.
         host.rowsWorker.run(
-                link,
-                () -> host.snapshotWorker.run(verify, () -> {
-                    export.manifest = manifest.setTerm(reader.replica.term()).build();
-                    export.busy = false;
-                    sendManifest(reader, export);
-                }));
+                link, verified ? offer : () -> readFiles(host.verifyWorker, reader, manifest.getLineage(), verify));
+    }
+
+    /** Runs the work, and on the loop what it returns. If it meets damage instead, the snapshot is withdrawn. */
+    private void readFiles(Worker worker, Reader reader, long lineage, Supplier<Runnable> work) {
+        worker.<Runnable>call(
+                () -> {
+                    try {
+                        return work.get();
+                    } catch (Corruption damage) {
+                        return () -> {
+                            exports.remove(reader);
+                            deleteFiles(reader);
+                            reader.replica.loseRows(damage, lineage);
+                        };
+                    }
+                },
+                Runnable::run);
+    }
+
+    private void deleteFiles(Reader reader) {
+        String folder = reader.folder();
+        host.rowsWorker.run(() -> disk.delete(folder), () -> {});
     }
 
     private void sendManifest(Reader reader, Export export) {
         export.usedAt = host.pulse.now();
-        Manifest manifest = export.manifest != null
-                ? export.manifest
-                : Manifest.newBuilder().setRound(export.round).build();
-        reader.replica.send(reader.node, Envelope.newBuilder().setManifest(manifest));
+        if (export.manifest == null) {
+            askForPatience(reader, export.round);
+        } else {
+            reader.replica.send(reader.node, Envelope.newBuilder().setManifest(export.manifest));
+        }
+    }
+
+    /** A reader gives up only on a source that is silent, however long the disk takes. */
+    private void askForPatience(Reader reader, Round round) {
+        reader.replica.send(
+                reader.node,
+                Envelope.newBuilder().setManifest(Manifest.newBuilder().setRound(round)));
     }
 
     void serve(Replica replica, int node, ChunkRequest request) {
         Reader reader = new Reader(replica, node);
         Export export = exports.get(reader);
-        if (export == null || export.busy || export.manifest == null || !export.round.equals(request.getRound())) {
+        if (export == null || export.manifest == null || export.id != request.getExport()) {
             return;
         }
-        // The reader repeats itself until the chunk arrives, which on a slow node takes a while.
-        if (request.equals(export.served) && host.pulse.now() - export.usedAt < REPEAT_PULSES) {
+        if (export.busy) {
+            askForPatience(reader, export.round);
+            return;
+        }
+        // The reader repeats itself until the chunk arrives. On a slow link each further copy would hold up the next
+        // chunk.
+        if (request.equals(export.served)) {
+            export.usedAt = host.pulse.now();
+            replica.send(
+                    node,
+                    Envelope.newBuilder()
+                            .setChunk(Chunk.newBuilder().setRequest(request).setAlreadySent(true)));
             return;
         }
         export.served = request;
@@ -132,22 +187,33 @@ final class SnapshotSender {
         Manifest.File file = export.manifest.getFiles(request.getFile());
         int length = (int) Math.min(nextChunkBytes(export), file.getSize() - request.getOffset());
         String path = reader.folder() + "/" + file.getName();
-        Runnable readAndSend = () -> host.snapshotWorker.call(() -> read(path, request, length), chunk -> {
-            export.busy = false;
-            export.usedAt = host.pulse.now();
-            replica.send(node, Envelope.newBuilder().setChunk(chunk));
-        });
-        host.machine.loop().schedule(takeTurn(length), readAndSend);
+        long lineage = export.manifest.getLineage();
+        Supplier<Runnable> readAndSend = () -> {
+            Chunk chunk = read(path, request, length);
+            return () -> {
+                export.busy = false;
+                export.usedAt = host.pulse.now();
+                replica.send(node, Envelope.newBuilder().setChunk(chunk));
+            };
+        };
+        host.machine
+                .loop()
+                .schedule(takeTurn(length), () -> readFiles(host.snapshotWorker, reader, lineage, readAndSend));
     }
 
-    /** A reader has one chunk on its way. Between slow nodes that is made larger, so that a repair keeps a least pace. */
+    /**
+     * A reader has one chunk on its way. Between slow nodes that is made larger, so that a repair keeps a least pace, but no
+     * larger than the link has shown that it carries in good time.
+     */
     private long nextChunkBytes(Export export) {
         long now = host.machine.loop().nanoTime();
         double seconds = (now - export.askedAtNanos) / 1e9;
         export.askedAtNanos = now;
         long usual = host.limits.chunkBytes();
-        return Math.clamp(
-                (long) (seconds * host.limits.snapshotBytesPerSecond() * LEAST_PACE), usual, LARGEST_CHUNK * usual);
+        double paced = seconds * host.limits.snapshotBytesPerSecond() * LEAST_PACE;
+        double carried = export.chunkBytes * LONGEST_CHUNK_SECONDS / seconds;
+        export.chunkBytes = Math.clamp((long) Math.min(paced, carried), usual, LARGEST_CHUNK * usual);
+        return export.chunkBytes;
     }
 
     private Duration takeTurn(int bytes) {
@@ -173,8 +239,7 @@ final class SnapshotSender {
         exports.entrySet().removeIf(entry -> {
             boolean expired = !entry.getValue().busy && host.pulse.now() - entry.getValue().usedAt > LEASE_PULSES;
             if (expired) {
-                String folder = entry.getKey().folder();
-                host.rowsWorker.run(() -> disk.delete(folder), () -> {});
+                deleteFiles(entry.getKey());
             }
             return expired;
         });

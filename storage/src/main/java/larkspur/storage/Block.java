@@ -26,6 +26,7 @@ final class Block {
     private final BlockPool pool;
     private byte[] stored = new byte[ROOM];
     private byte[] rows = new byte[ROOM];
+    private int rowBytes;
 
     Block(BlockPool pool) {
         this.pool = pool;
@@ -51,10 +52,15 @@ final class Block {
         stored = withRoom(stored, length);
         file.read(offset, stored, length);
         ByteBuffer packed = Sealed.check(stored, length, path);
-        int rowBytes = packed.getInt();
+        rowBytes = packed.getInt();
         rows = withRoom(rows, rowBytes);
         DECOMPRESSOR.decompress(stored, packed.position(), packed.remaining(), rows, 0, rowBytes);
         row.over(rows, 0, rowBytes);
+    }
+
+    /** The current row's share of so many bytes, by its length. */
+    long shareOfRow(long bytes) {
+        return bytes * (row.valueEnd - row.effectAt) / rowBytes;
     }
 
     private static void fetch(Disk.File file, long offset, int length) {

@@ -27,18 +27,32 @@ public interface Database extends AutoCloseable {
      */
     void write(Stream<Effect> effects, Position checkpoint);
 
+    /** Starts a merge that had to be put off, if it can be done now. It does not block. */
+    void retryMerges();
+
+    /**
+     * Reads about this much more of the files, and throws {@link Corruption} if they are damaged, which it does not report.
+     * Call it on the thread that writes.
+     *
+     * @return whether that ended a pass through all of them
+     */
+    boolean scrub(int bytes);
+
     /** Makes a folder of files that open as this database is now, whatever is written later. */
     void export(String folder);
 
     @Override
     void close();
 
-    /** Opens databases in folders of the node's disk. Both methods report damage to the callback before they throw. */
+    /** Opens databases in folders of the node's disk. A method that takes a callback reports damage to it before it throws. */
     interface Engine {
         /** A missing folder gives an empty database. The callback also hears of damage that is found later. */
         Database open(String folder, Runnable onDamage);
 
         /** Reads all of an exported database, and throws {@link Corruption} if a checksum fails. */
         void verify(String folder, Runnable onDamage);
+
+        /** The checkpoint of a database that may be damaged, or the start if even that can't be read. */
+        Position lastCheckpoint(String folder);
     }
 }

@@ -10,9 +10,12 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class FileDisk implements Disk, AutoCloseable {
     /** The JDK keeps a native buffer for each thread, as large as the largest read that it has made. */
     private static final int LARGEST_READ_BYTES = 1 << 20;
+
+    /** Kept for the log and checkpoints, whose failure stops the node. A small disk keeps a sixteenth. */
+    private static final long LAST_RESORT_BYTES = 256 << 20;
 
     private final Path root;
     private final OpenFile lock;
@@ -97,6 +103,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     @Override
+    public long spareBytes(String folder) {
+        java.io.File place = root.resolve(folder).toFile();
+        return place.getUsableSpace() - Math.min(LAST_RESORT_BYTES, place.getTotalSpace() / 16);
+    }
+
+    @Override
     public void close() {
         lock.close();
     }
@@ -141,12 +153,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     private static List<Path> children(Path folder) {
-        if (!Files.isDirectory(folder)) {
-            return List.of();
-        }
         return attempt("list", folder, () -> {
             try (Stream<Path> children = Files.list(folder)) {
                 return children.sorted().toList();
+            } catch (NoSuchFileException | NotDirectoryException _) {
+                // Any other failure must not pass for an empty folder.
+                return List.of();
             }
         });
     }
@@ -210,7 +222,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void read(long offset, byte[] bytes, int length) {
-            attempt("read", path, () -> {
+            try {
                 for (int done = 0; done < length; ) {
                     ByteBuffer part = ByteBuffer.wrap(bytes, done, Math.min(length - done, LARGEST_READ_BYTES));
                     if (channel.read(part, offset + done) < 0) {
@@ -218,8 +230,12 @@ public final class FileDisk implements Disk, AutoCloseable {
                     }
                     done = part.position();
                 }
-                return bytes;
-            });
+            } catch (ClosedChannelException e) {
+                throw new StorageFailure("Could not read " + path, e);
+            } catch (IOException e) {
+                // A read error is how disks and checksumming file systems report damage.
+                throw new Corruption("Could not read " + path, e);
+            }
         }
 
         @Override

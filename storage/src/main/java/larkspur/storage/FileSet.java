@@ -2,6 +2,7 @@ package larkspur.storage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -27,7 +28,7 @@ final class FileSet implements AutoCloseable {
         this.lastNumber = manifest.number();
         List<SortedFile> opened = new ArrayList<>();
         try {
-            manifest.files().forEach(name -> opened.add(new SortedFile(disk, folder, name)));
+            manifest.files().forEach(entry -> opened.add(entry.open(disk, folder)));
         } catch (StorageFailure failure) {
             opened.forEach(SortedFile::close);
             throw failure;
@@ -35,7 +36,14 @@ final class FileSet implements AutoCloseable {
         this.files = List.copyOf(opened);
     }
 
-    /** The files, newest first. Only the merging thread may read them without {@link #acquire}. */
+    /** Replaces a manifest that knows its files only by name. */
+    synchronized void recordFingerprints() {
+        if (manifest.files().stream().anyMatch(entry -> entry.fingerprint().isEmpty())) {
+            commit(files, checkpoint());
+        }
+    }
+
+    /** The files, newest first. Only a merge may read rows without {@link #acquire}, and only those of its inputs. */
     List<SortedFile> files() {
         return files;
     }
@@ -100,15 +108,30 @@ final class FileSet implements AutoCloseable {
     private void commit(List<SortedFile> next, Position checkpoint) {
         Manifest earlier = manifest;
         Manifest later = new Manifest(
-                nextNumber(), checkpoint, next.stream().map(file -> file.name).toList());
+                nextNumber(), checkpoint, next.stream().map(Manifest.Entry::of).toList());
         later.write(disk, folder);
         files = next;
         manifest = later;
         disk.delete(folder + "/" + earlier.name());
     }
 
+    /** Throws {@link Corruption} unless a start would find this manifest, and its files. */
+    synchronized void verifyManifest() {
+        if (!Manifest.read(disk, folder).equals(Optional.of(manifest))) {
+            throw new Corruption("The manifest in " + folder + " is missing, or is not the one that was written");
+        }
+    }
+
+    long spareBytes() {
+        return disk.spareBytes(folder);
+    }
+
+    String folder() {
+        return folder;
+    }
+
     synchronized void export(String target) {
-        manifest.files().forEach(name -> disk.link(folder + "/" + name, target + "/" + name));
+        manifest.fileNames().forEach(name -> disk.link(folder + "/" + name, target + "/" + name));
         manifest.write(disk, target);
     }
 

@@ -6,7 +6,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +108,7 @@ public final class GroupLog {
         return syncedIndex;
     }
 
-    /** What was known to be committed when the last entry was appended. */
+    /** What was known to be committed when the last entry was appended, or the last checkpoint written. */
     public long knownCommitted() {
         return knownCommitted;
     }
@@ -169,6 +172,7 @@ public final class GroupLog {
     /** Allows the entries up to a durable checkpoint to go. They stay while there is room, for peers that are behind. */
     public void checkpointed(long index) {
         checkpointIndex = index;
+        knownCommitted = Math.max(knownCommitted, Math.min(index, lastIndex()));
         trim(Math.min(index, lastIndex() - MOST_KEPT_ENTRIES));
     }
 
@@ -179,6 +183,28 @@ public final class GroupLog {
     /** How many full segments only a new checkpoint of this group can free. */
     public long pinnedSegments() {
         return Math.max(0, shared.current().number() - oldestSegmentNeeded());
+    }
+
+    /** The size of the entries that no checkpoint covers. */
+    public long pinnedBytes() {
+        return LongStream.rangeClosed(firstPinned(), lastIndex())
+                .map(index -> handle(index).length)
+                .sum();
+    }
+
+    /** Appends those entries again, unchanged, and syncs them as one frame. */
+    void carryForward() {
+        Map<Position, ByteString> pinned = new LinkedHashMap<>();
+        for (long index = firstPinned(); index <= lastIndex(); index++) {
+            pinned.put(positionOf(index), read(index));
+        }
+        pinned.forEach((entry, bytes) -> append(entry, bytes, knownCommitted));
+        shared.sync();
+        release(lastIndex());
+    }
+
+    private long firstPinned() {
+        return Math.max(checkpointIndex, base.index()) + 1;
     }
 
     byte[] name() {
@@ -198,7 +224,7 @@ public final class GroupLog {
     }
 
     long oldestSegmentNeeded() {
-        long first = Math.max(checkpointIndex, base.index()) + 1;
+        long first = firstPinned();
         return first > lastIndex() ? Long.MAX_VALUE : handle(first).segment.number();
     }
 
@@ -212,45 +238,60 @@ public final class GroupLog {
 
     void restate() {
         vote(term, votedFor);
-        put(record(HEAD, 0), last());
+        put(record(HEAD, 0), last()).putLong(knownCommitted);
     }
 
-    /** Reads one record. The buffer's positions are offsets in the segment. */
-    void recover(ByteBuffer record, Segment segment, boolean isOldestSegment) {
+    /**
+     * Reads one record. The buffer's positions are offsets in the segment.
+     *
+     * @return false if records that should have come before it are missing. The group's log then starts again from this one
+     */
+    boolean recover(ByteBuffer record, Segment segment, int version) {
         byte kind = record.get();
         if (kind == VOTE) {
             term = record.getInt();
             votedFor = record.getInt();
-            return;
+            return true;
         }
         Position position = new Position(record.getInt(), record.getLong());
         switch (kind) {
-            case ENTRY -> recoverEntry(position, record, segment);
+            case ENTRY -> {
+                return recoverEntry(position, record, segment);
+            }
             case RESET -> {
                 startAfter(position);
                 knownCommitted = position.index();
             }
             case HEAD -> {
-                if (isOldestSegment) {
-                    startAfter(position);
-                }
+                endAt(position);
+                knownCommitted = Math.max(knownCommitted, version == 1 ? 0 : record.getLong());
             }
             default -> throw new StorageFailure("The log holds a record of the unknown kind " + kind);
         }
+        return true;
     }
 
-    private void recoverEntry(Position entry, ByteBuffer record, Segment segment) {
+    private boolean recoverEntry(Position entry, ByteBuffer record, Segment segment) {
         Position previous = new Position(record.getInt(), entry.index() - 1);
         long commitIndex = record.getLong();
         int length = record.getInt();
-        if (previous.index() < base.index()) {
-            // It replaced entries in a segment that has since been recycled.
-            startAfter(previous);
-        } else if (!holds(previous)) {
-            throw segment.damagedAt(record.position());
-        }
+        // It may have replaced entries in a segment that has since been recycled.
+        boolean follows = holds(previous) || previous.index() < base.index();
+        endAt(previous);
         record.position(record.position() + length);
-        add(entry.index(), new Handle(entry.term(), segment, 0, record, length), commitIndex);
+        add(entry.index(), new Handle(entry.term(), segment, 0, record, length), Math.min(commitIndex, entry.index()));
+        return follows;
+    }
+
+    /** Makes this the last entry of what has been recovered. If it is not among that, nothing recovered leads up to it. */
+    private void endAt(Position last) {
+        if (holds(last)) {
+            dropFrom(last.index() + 1);
+            knownCommitted = Math.min(knownCommitted, last.index());
+        } else {
+            startAfter(last);
+            knownCommitted = 0;
+        }
     }
 
     private ByteBuffer record(byte kind, int payloadBytes) {

@@ -3,46 +3,99 @@ package larkspur.storage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.ByteBuffer;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
 import larkspur.platform.Disk;
 
 /**
  * Which files make up a database. A new manifest takes effect when it gets its name, and the one with the highest number counts.
  *
  * @param number rises with each manifest, and is above the number in any file's name, so that no name is used twice
- * @param files their names, newest first
+ * @param files newest first
  */
-record Manifest(long number, Position checkpoint, List<String> files) {
-    private static final byte VERSION = 1;
+record Manifest(long number, Position checkpoint, List<Entry> files) {
+    private static final byte VERSION = 2;
     private static final String SUFFIX = ".manifest";
     private static final String PARTIAL = "manifest.partial";
 
-    /** The manifest that counts, if the folder has any. */
+    /**
+     * A name alone would not do. Names start again when a replica is rebuilt, so a backup that is copied over the folder can put
+     * another sound file under the same one.
+     *
+     * @param fingerprint the file's {@link SortedFile#fingerprint}. Version 1 has none
+     */
+    record Entry(String name, OptionalLong fingerprint) {
+        static Entry of(SortedFile file) {
+            return new Entry(file.name, OptionalLong.of(file.fingerprint));
+        }
+
+        /** Throws {@link Corruption} if the name now belongs to another file. */
+        SortedFile open(Disk disk, String folder) {
+            SortedFile file = new SortedFile(disk, folder, name);
+            if (fingerprint.orElse(file.fingerprint) != file.fingerprint) {
+                file.close();
+                throw new Corruption(folder + "/" + name + " is not the file that the manifest names");
+            }
+            return file;
+        }
+
+        private static Entry parse(String line) {
+            int space = line.indexOf(' ');
+            return space < 0
+                    ? new Entry(line, OptionalLong.empty())
+                    : new Entry(
+                            line.substring(0, space),
+                            OptionalLong.of(HexFormat.fromHexDigitsToLong(line.substring(space + 1))));
+        }
+
+        private String line() {
+            return fingerprint.isEmpty() ? name : name + " " + HexFormat.of().toHexDigits(fingerprint.getAsLong());
+        }
+    }
+
+    /** The manifest that counts, if the folder has any. All its files are there. */
     static Optional<Manifest> read(Disk disk, String folder) {
         List<String> names = disk.list(folder);
+        Optional<Manifest> latest = readLatest(disk, folder, names);
+        if (latest.isPresent() && !names.containsAll(latest.get().fileNames())) {
+            throw new Corruption("A file that " + folder + "/" + latest.get().name() + " names is missing");
+        }
+        return latest;
+    }
+
+    /** See {@link Database.Engine#lastCheckpoint}. */
+    static Position lastCheckpoint(Disk disk, String folder) {
+        try {
+            return readLatest(disk, folder, disk.list(folder))
+                    .map(Manifest::checkpoint)
+                    .orElse(Position.START);
+        } catch (Corruption _) {
+            return Position.START;
+        }
+    }
+
+    private static Optional<Manifest> readLatest(Disk disk, String folder, List<String> names) {
         return names.reversed().stream()
                 .filter(name -> name.endsWith(SUFFIX))
                 .findFirst()
                 .map(name -> {
                     String path = folder + "/" + name;
                     try (Disk.File file = disk.open(path)) {
-                        Manifest manifest = decode(Sealed.read(file, 0, Math.toIntExact(file.size()), path));
-                        if (!names.containsAll(manifest.files)) {
-                            throw new Corruption("A file that " + path + " names is missing");
-                        }
-                        return manifest;
+                        return decode(Sealed.read(file, 0, Math.toIntExact(file.size()), path));
                     }
                 });
     }
 
     private static Manifest decode(ByteBuffer fields) {
-        Versions.require("manifest", fields.get(), VERSION);
+        Versions.requireUpTo("manifest", fields.get(), VERSION);
         return new Manifest(
                 fields.getLong(),
                 new Position(fields.getInt(), fields.getLong()),
-                US_ASCII.decode(fields).toString().lines().toList());
+                US_ASCII.decode(fields).toString().lines().map(Entry::parse).toList());
     }
 
     static String nameOf(long number, String suffix) {
@@ -53,9 +106,16 @@ record Manifest(long number, Position checkpoint, List<String> files) {
         return nameOf(number, SUFFIX);
     }
 
+    List<String> fileNames() {
+        return files.stream().map(Entry::name).toList();
+    }
+
     /** It is durable on return. */
     void write(Disk disk, String folder) {
-        byte[] names = String.join("\n", files).getBytes(US_ASCII);
+        byte[] names = files.stream()
+                .map(Entry::line)
+                .collect(Collectors.joining("\n"))
+                .getBytes(US_ASCII);
         ByteBuffer fields = ByteBuffer.allocate(
                         1 + 2 * Long.BYTES + Integer.BYTES + names.length + Sealed.CHECKSUM_BYTES)
                 .put(VERSION)
@@ -75,7 +135,7 @@ record Manifest(long number, Position checkpoint, List<String> files) {
     /** Deletes what a crash left behind: unfinished files, merged ones and earlier manifests. */
     void deleteOtherFiles(Disk disk, String folder) {
         disk.list(folder).stream()
-                .filter(name -> !name.equals(name()) && !files.contains(name))
+                .filter(name -> !name.equals(name()) && !fileNames().contains(name))
                 .forEach(name -> disk.delete(folder + "/" + name));
     }
 }

@@ -1,6 +1,7 @@
 package larkspur.storage;
 
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Says when a store's files are merged. Keys are random and few rows are written twice, so most merges free nothing. */
 final class MergePolicy {
@@ -13,30 +14,48 @@ final class MergePolicy {
     /** Smaller files count as this large, since merging them costs little. */
     private static final long LEAST_BYTES = 1 << 20;
 
-    /** A merge of the whole store then rewrites at most this many rows for each one that is dead. */
-    private static final int ROWS_FOR_A_DEAD_ONE = 5;
+    /** A merge of the whole store then rewrites at most this many rows, or bytes, for each one that is dead. */
+    private static final int FOR_A_DEAD_ONE = 5;
+
+    /** Orders are refused until there is room, so a far dearer merge is worth it. */
+    private static final int FOR_A_DEAD_BYTE_WHEN_SHORT = 32;
 
     private static final int FEWEST_DEAD_ROWS = 256;
+    private static final int FEWEST_DEAD_BYTES = 256 << 10;
 
     private MergePolicy() {}
 
-    /** How many of the newest files to merge now, which is mostly none. The list is newest first. */
-    static int due(List<SortedFile> files) {
-        long rows = 0;
-        long deadRows = 0;
+    /** How many of all a store's files to merge now, from the newest, which is mostly none. The result must fit in the room. */
+    static int due(List<SortedFile> files, long roomBytes, boolean shortOfDisk) {
+        long rows = sum(files, file -> file.rows);
+        long deadRows = sum(files, file -> file.replacingRows + file.hiddenRows);
+        long bytes = sum(files, file -> file.sizeBytes);
+        long deadBytes = sum(files, file -> file.deadBytes);
+        // Dead rows slow scans down, and dead bytes fill the disk. Only a merge that reaches the oldest file drops
+        // them.
+        long enoughBytes = bytes / (shortOfDisk ? FOR_A_DEAD_BYTE_WHEN_SHORT : FOR_A_DEAD_ONE);
+        boolean wasteful = deadRows >= Math.max(FEWEST_DEAD_ROWS, rows / FOR_A_DEAD_ONE)
+                || deadBytes >= Math.max(FEWEST_DEAD_BYTES, enoughBytes);
+        return wasteful && Math.max(0, bytes - deadBytes) < roomBytes ? files.size() : dueBySize(files, roomBytes);
+    }
+
+    /** The same for any run of files, only to have fewer of them. */
+    static int dueBySize(List<SortedFile> files, long mostBytes) {
+        long inputBytes = 0;
         long newerBytes = 0;
         int count = 0;
         for (int age = 0; age < files.size(); age++) {
-            SortedFile file = files.get(age);
-            long bytes = Math.max(LEAST_BYTES, file.sizeBytes);
-            if (newerBytes >= (GROWTH - 1) * bytes) {
+            inputBytes += files.get(age).sizeBytes;
+            long bytes = Math.max(LEAST_BYTES, files.get(age).sizeBytes);
+            if (newerBytes >= (GROWTH - 1) * bytes && inputBytes <= mostBytes) {
                 count = age + 1;
             }
             newerBytes += bytes;
-            rows += file.rows;
-            deadRows += file.replacingRows + file.hiddenRows;
         }
-        // Only a merge that reaches the oldest file can drop the deletes.
-        return deadRows >= Math.max(FEWEST_DEAD_ROWS, rows / ROWS_FOR_A_DEAD_ONE) ? files.size() : count;
+        return count;
+    }
+
+    static long sum(List<SortedFile> files, ToLongFunction<SortedFile> measure) {
+        return files.stream().mapToLong(measure).sum();
     }
 }

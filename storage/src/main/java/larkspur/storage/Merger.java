@@ -1,47 +1,78 @@
 package larkspur.storage;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Merges one database's files, on a thread that the node's databases share. */
+/**
+ * Merges one database's files, on threads that the node's databases share. Nothing waits for a merge, and one that can't be written
+ * is tried again later, since its inputs are as good as before.
+ */
 final class Merger {
-    /** With this many files, reads have slowed enough that checkpoints wait for the merges. Two sales leave fewer than 20. */
-    private static final int MOST_FILES = 64;
+    private static final Logger LOG = LoggerFactory.getLogger(Merger.class);
 
-    /** Merges get one of these. A sale needs about a hundredth of a core for them, and nothing waits for one. */
+    /** With this many files the usual thread is held up, perhaps for hours. Two sales leave fewer than 20. */
+    private static final int FILES_FOR_RELIEF = 32;
+
+    /** Keeps the relief thread from being held up in its turn. It merges this much in about a minute. */
+    private static final long MOST_RELIEF_BYTES = 1L << 30;
+
+    /** With this many files reads have slowed, and merges no longer rest. */
+    private static final int FILES_FOR_HASTE = 64;
+
+    /** Merges get one of these. A sale needs about a hundredth of a core for them. */
     private static final int PARTS_OF_A_CORE = 6;
 
+    private static final int BYTES_BETWEEN_LOOKS_AT_THE_DISK = 1 << 20;
     private static final Key LEAST_KEY = new Key(new byte[1]);
 
     private final FileSet files;
-    private final Executor thread;
+    private final Merges merges;
     private final Runnable onDamage;
-    private final AtomicBoolean asked = new AtomicBoolean();
+    private final Lane usual;
+    private final Lane relief;
+
+    /** The inputs of the merges that are running. Guarded by this. */
+    private final Set<SortedFile> claimed = new HashSet<>();
+
+    private final AtomicBoolean putOff = new AtomicBoolean();
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
 
-    Merger(FileSet files, Executor thread, Runnable onDamage) {
+    Merger(FileSet files, Merges merges, Runnable onDamage) {
         this.files = files;
-        this.thread = thread;
+        this.merges = merges;
         this.onDamage = onDamage;
+        this.usual = new Lane(merges.usualThread, this::usualInputs);
+        this.relief = new Lane(merges.reliefThread, this::reliefInputs);
     }
 
+    void start() {
+        merges.mergers.add(this);
+        consider();
+    }
+
+    /** It does not touch the disk. */
     void consider() {
-        if (MergePolicy.due(files.files()) > 0 && asked.compareAndSet(false, true)) {
-            thread.execute(this::mergeIfDue);
+        List<SortedFile> all = files.files();
+        if (MergePolicy.due(all, Long.MAX_VALUE, true) > 0) {
+            usual.ask();
+        }
+        if (all.size() >= FILES_FOR_RELIEF) {
+            relief.ask();
         }
     }
 
-    /** Waits if merges have fallen far behind, and throws what the last one failed with. */
-    void keepUp() {
-        if (files.files().size() >= MOST_FILES) {
-            CompletableFuture.runAsync(this::mergeIfDue, thread).join();
-        }
+    /** Throws what a merge has failed with, unless that can be tried again. */
+    void requireSound() {
         StorageFailure found = failure;
         if (found != null) {
             throw found;
@@ -52,53 +83,149 @@ final class Merger {
     boolean stop() {
         boolean wasRunning = !stopped;
         stopped = true;
-        synchronized (this) {
-            return wasRunning;
-        }
+        merges.mergers.remove(this);
+        usual.awaitEnd();
+        relief.awaitEnd();
+        return wasRunning;
     }
 
-    private synchronized void mergeIfDue() {
-        asked.set(false);
-        if (stopped || failure != null) {
-            return;
-        }
+    long storedBytes() {
+        return MergePolicy.sum(files.files(), file -> file.sizeBytes);
+    }
+
+    /** Of the merges that are running. */
+    long writtenBytes() {
+        return usual.writtenBytes + relief.writtenBytes;
+    }
+
+    private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
-        List<SortedFile> inputs = all.subList(0, MergePolicy.due(all));
-        if (inputs.isEmpty()) {
-            return;
+        boolean shortOfDisk = merges.shortOfDisk.getAsBoolean();
+        int count = MergePolicy.due(all, files.spareBytes(), shortOfDisk);
+        if (count < MergePolicy.due(all, Long.MAX_VALUE, shortOfDisk)) {
+            warnOnce("the disk has no room for it");
         }
-        boolean oldest = inputs.size() == all.size();
-        try {
-            files.replace(inputs, files.write(oldest, writer -> merge(inputs, oldest, writer)));
-        } catch (CancellationException _) {
-            // The inputs stay as they were.
-        } catch (Corruption damage) {
-            failure = damage;
-            onDamage.run();
-        } catch (StorageFailure found) {
-            failure = found;
-        } catch (RuntimeException bug) {
-            failure = new StorageFailure("Could not merge files", bug);
+        return claimed.isEmpty() ? all.subList(0, count) : List.of();
+    }
+
+    private List<SortedFile> reliefInputs() {
+        List<SortedFile> newest = files.files().stream()
+                .takeWhile(file -> !claimed.contains(file))
+                .toList();
+        return newest.subList(0, MergePolicy.dueBySize(newest, Math.min(MOST_RELIEF_BYTES, files.spareBytes())));
+    }
+
+    private synchronized List<SortedFile> claim(Supplier<List<SortedFile>> choice) {
+        List<SortedFile> inputs = choice.get();
+        claimed.addAll(inputs);
+        return inputs;
+    }
+
+    private synchronized void release(List<SortedFile> inputs) {
+        inputs.forEach(claimed::remove);
+    }
+
+    private void warnOnce(String reason) {
+        if (putOff.compareAndSet(false, true)) {
+            LOG.warn("A merge in {} is put off, and will be tried again: {}", files.folder(), reason);
         }
     }
 
-    private void merge(List<SortedFile> inputs, boolean oldest, SortedFileWriter writer) {
-        if (!oldest) {
-            for (SortedFile input : inputs) {
-                input.ranges.effects().forEach(writer::add);
-                writer.countHidden(input.hiddenRows);
+    /** This database's turns on one of the threads. */
+    private final class Lane {
+        private final Executor thread;
+        private final Supplier<List<SortedFile>> choice;
+        private final AtomicBoolean asked = new AtomicBoolean();
+        volatile long writtenBytes;
+
+        Lane(Executor thread, Supplier<List<SortedFile>> choice) {
+            this.thread = thread;
+            this.choice = choice;
+        }
+
+        void ask() {
+            if (asked.compareAndSet(false, true)) {
+                thread.execute(this::mergeIfDue);
             }
         }
-        Pace pace = new Pace(PARTS_OF_A_CORE);
-        try (MergedFiles rows = new MergedFiles(inputs, LEAST_KEY, null, new BlockPool())) {
-            for (boolean more = rows.seek(LEAST_KEY); more; more = rows.next()) {
-                if (stopped) {
-                    throw new CancellationException();
+
+        synchronized void awaitEnd() {}
+
+        private synchronized void mergeIfDue() {
+            asked.set(false);
+            if (stopped || failure != null) {
+                return;
+            }
+            List<SortedFile> inputs = claim(choice);
+            try {
+                SortedFile merged = inputs.isEmpty() ? null : tryToWrite(inputs);
+                if (merged != null) {
+                    files.replace(inputs, merged);
                 }
-                if (!oldest || rows.row().kind() != Effect.Kind.DELETE) {
-                    writer.add(rows.row());
+            } catch (Corruption damage) {
+                failure = damage;
+                onDamage.run();
+            } catch (StorageFailure found) {
+                failure = found;
+            } catch (RuntimeException bug) {
+                failure = new StorageFailure("Could not merge files", bug);
+            } finally {
+                writtenBytes = 0;
+                release(inputs);
+            }
+        }
+
+        private @Nullable SortedFile tryToWrite(List<SortedFile> inputs) {
+            boolean oldest = inputs.getLast().equals(files.files().getLast());
+            try {
+                SortedFile merged = files.write(oldest, writer -> merge(inputs, oldest, writer));
+                // A smaller merge may have been done in place of the one that is still put off.
+                putOff.compareAndSet(oldest, false);
+                return merged;
+            } catch (CancellationException _) {
+                return null;
+            } catch (Corruption damage) {
+                throw damage;
+            } catch (StorageFailure unwritten) {
+                warnOnce(String.valueOf(unwritten.getMessage()));
+                return null;
+            }
+        }
+
+        private void merge(List<SortedFile> inputs, boolean oldest, SortedFileWriter writer) {
+            if (!oldest) {
+                for (SortedFile input : inputs) {
+                    input.ranges.effects().forEach(writer::add);
+                    writer.countHidden(input.hiddenRows);
                 }
-                pace.step();
+            }
+            Pace pace = new Pace(PARTS_OF_A_CORE);
+            try (MergedFiles rows = new MergedFiles(inputs, LEAST_KEY, null, new BlockPool())) {
+                for (boolean more = rows.seek(LEAST_KEY); more; more = rows.next()) {
+                    if (!oldest || rows.row().kind() != Effect.Kind.DELETE) {
+                        writer.add(rows.row());
+                    }
+                    requireLeaveToGoOn(writer.sizeBytes());
+                    if (files.files().size() < FILES_FOR_HASTE) {
+                        pace.step();
+                    }
+                }
+            }
+            if (!oldest) {
+                long freed = MergePolicy.sum(inputs, file -> file.sizeBytes) - writer.sizeBytes();
+                writer.countDead(Math.max(0, MergePolicy.sum(inputs, file -> file.deadBytes) - Math.max(0, freed)));
+            }
+        }
+
+        private void requireLeaveToGoOn(long sizeBytes) {
+            if (stopped) {
+                throw new CancellationException();
+            }
+            if (sizeBytes - writtenBytes >= BYTES_BETWEEN_LOOKS_AT_THE_DISK) {
+                writtenBytes = sizeBytes;
+                if (files.spareBytes() < 0) {
+                    throw new StorageFailure("the disk filled up while it ran");
+                }
             }
         }
     }

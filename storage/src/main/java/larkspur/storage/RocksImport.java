@@ -51,7 +51,9 @@ final class RocksImport {
             }
             rows.status();
             writer.finish(true);
-            return new Manifest(0, checkpoint, List.of(NAME));
+            try (SortedFile copy = new SortedFile(disk, folder, NAME)) {
+                return new Manifest(0, checkpoint, List.of(Manifest.Entry.of(copy)));
+            }
         } catch (RocksDBException e) {
             if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
                 throw new Corruption("The rows in " + folder + " are damaged: " + e.getMessage());

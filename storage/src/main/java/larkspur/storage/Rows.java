@@ -40,6 +40,15 @@ public final class Rows {
         applied = checkpoint;
     }
 
+    /** In place of rows that had got this far and can't be used. Nothing may be applied to them, or read. */
+    public static Rows lost(Position checkpoint) {
+        return new Rows(new LostDatabase(checkpoint));
+    }
+
+    public boolean areLost() {
+        return database instanceof LostDatabase;
+    }
+
     public Database database() {
         return database;
     }

@@ -1,7 +1,11 @@
 package larkspur.storage;
 
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import larkspur.platform.Disk;
 
 /**
@@ -23,6 +27,7 @@ final class Segment {
     private final long number;
     private final Disk.File file;
     private int end;
+    private final CRC32C frames = new CRC32C();
 
     Segment(Disk disk, long number) {
         this.number = number;
@@ -31,6 +36,14 @@ final class Segment {
 
     static String path(long number) {
         return FOLDER + "/" + String.valueOf(number + 1_000_000_000_000L).substring(1) + SUFFIX;
+    }
+
+    /** Those of the segments on the disk, in order. */
+    static List<Long> numbers(Disk disk) {
+        return disk.list(FOLDER).stream()
+                .filter(name -> name.matches("\\d{12}\\" + SUFFIX))
+                .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
+                .toList();
     }
 
     /** A file that has been written whole, so that later syncs have no block to allocate and no size to record. */
@@ -64,11 +77,21 @@ final class Segment {
         return end;
     }
 
+    /** A checksum of its frames' checksums, by which the next segment knows it from another of its number. */
+    int fingerprint() {
+        return (int) frames.getValue();
+    }
+
+    int sizeBytes() {
+        return Math.toIntExact(file.size());
+    }
+
     /** Writes and syncs the buffer up to its position. It must start with room for the header, and have a page to spare. */
     void append(ByteBuffer frame) {
         int length = frame.position();
         frame.putInt(LENGTH_AT, length).putLong(NUMBER_AT, number);
         frame.putInt(0, checksum(frame, 0, length));
+        frames.update(frame.slice(0, Integer.BYTES));
         // The kernel reads a page that is not cached before it writes only a part of it.
         frame.put(ZEROS, 0, Math.floorMod(-(end + length), PAGE_BYTES));
         file.write(end, frame.flip());
@@ -82,24 +105,56 @@ final class Segment {
 
     /**
      * Visits each frame's body, as a buffer whose positions are offsets in the file. A frame is synced before the next is
-     * written, so only the last can be torn: a bad frame with a good one after it is damage.
+     * written, so only the last can be torn: a bad frame with a good one after it is damage, which it reports and passes over.
      */
-    void recover(Consumer<ByteBuffer> visitor) {
-        ByteBuffer bytes = ByteBuffer.wrap(file.read(0, Math.toIntExact(file.size())));
+    void recover(Consumer<ByteBuffer> visitor, Consumer<Corruption> onDamage) {
+        Map<Integer, Corruption> unreadable = new HashMap<>();
+        ByteBuffer bytes = readWhatCanBeRead(unreadable);
         ByteBuffer last = bytes.duplicate().limit(0);
-        for (int length; (length = frameLength(bytes, end)) > 0; end += padded(length)) {
+        for (int offset = 0; offset < bytes.limit(); ) {
+            int length = frameLength(bytes, offset);
+            if (length == 0) {
+                offset += SECTOR_BYTES;
+                continue;
+            }
+            if (offset > end) {
+                onDamage.accept(damagedAt(end));
+                end = offset;
+            }
             last.limit(end + length).position(end);
             visitor.accept(bytes.duplicate().position(end + HEADER_BYTES).limit(end + length));
+            frames.update(bytes.slice(end, Integer.BYTES));
+            end += padded(length);
+            offset = end;
         }
-        for (int offset = end; offset < bytes.limit(); offset += SECTOR_BYTES) {
-            if (frameLength(bytes, offset) > 0) {
-                throw damagedAt(end);
-            }
-        }
+        // A crash leaves no sector unreadable, so if the next frame starts or goes on in one, it was not merely torn.
+        int claimed = Math.max(1, claimedLength(bytes, end));
+        unreadable.entrySet().stream()
+                .filter(page -> page.getKey() + PAGE_BYTES > end && page.getKey() - end < claimed)
+                .findAny()
+                .ifPresent(page -> onDamage.accept(page.getValue()));
         // After a crash that left the power on, the last frame may have been read from the kernel's cache. If its
         // sync had failed, Linux holds it there as if it were written, and a sync alone would skip it.
         file.write(last.position(), last);
         file.sync();
+    }
+
+    /** Pages that fail to read are left as zeros, and noted by their offsets. */
+    private ByteBuffer readWhatCanBeRead(Map<Integer, Corruption> unreadable) {
+        int size = sizeBytes();
+        try {
+            return ByteBuffer.wrap(file.read(0, size));
+        } catch (Corruption _) {
+            ByteBuffer bytes = ByteBuffer.allocate(size);
+            for (int offset = 0; offset < size; offset += PAGE_BYTES) {
+                try {
+                    bytes.put(offset, file.read(offset, Math.min(PAGE_BYTES, size - offset)));
+                } catch (Corruption damage) {
+                    unreadable.put(offset, damage);
+                }
+            }
+            return bytes;
+        }
     }
 
     Corruption damagedAt(int offset) {
@@ -112,12 +167,15 @@ final class Segment {
 
     /** Zero if no whole frame of this segment starts here. */
     private int frameLength(ByteBuffer bytes, int offset) {
-        if (bytes.limit() - offset < HEADER_BYTES || bytes.getLong(offset + NUMBER_AT) != number) {
-            return 0;
-        }
-        int length = bytes.getInt(offset + LENGTH_AT);
+        int length = claimedLength(bytes, offset);
         boolean fits = length > HEADER_BYTES && length <= bytes.limit() - offset;
         return fits && bytes.getInt(offset) == checksum(bytes, offset, length) ? length : 0;
+    }
+
+    /** Zero if no header of this segment starts here. */
+    private int claimedLength(ByteBuffer bytes, int offset) {
+        boolean starts = bytes.limit() - offset >= HEADER_BYTES && bytes.getLong(offset + NUMBER_AT) == number;
+        return starts ? bytes.getInt(offset + LENGTH_AT) : 0;
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // Both callers' buffers span a whole array.

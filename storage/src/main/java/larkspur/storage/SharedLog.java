@@ -1,14 +1,14 @@
 package larkspur.storage;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import larkspur.platform.Disk;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * as one frame with one fsync. The oldest segment is recycled once there are enough and checkpoints cover all that it holds.
  */
 public final class SharedLog implements AutoCloseable {
-    private static final byte VERSION = 1;
+    static final byte VERSION = 2;
+
+    /** Where earlier releases moved a damaged log. */
     private static final String SET_ASIDE = "log-damaged";
+
+    /** A group's entries are carried forward in one frame, which must fit in the heap. */
+    private static final long MOST_CARRIED_BYTES = 64 << 20;
+
     private static final int FIRST_FRAME_BYTES = 1 << 16;
 
     private final Disk disk;
@@ -29,31 +35,25 @@ public final class SharedLog implements AutoCloseable {
     private final Map<String, GroupLog> groups = new TreeMap<>();
     private final List<GroupLog> unsynced = new ArrayList<>();
     private ByteBuffer frame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
-    private int previousEnd;
+    private final @Nullable Corruption damage;
     private @Nullable Segment spare;
     private boolean preparingSpare;
     private boolean stretched;
 
-    /**
-     * Recovers the log, or starts one.
-     *
-     * @throws Corruption if anything is wrong but a torn last frame
-     */
+    /** Recovers the log, or starts one. It cuts off a torn last frame, and keeps what it can of a log that has {@link #damage}. */
     public SharedLog(Disk disk, Worker worker, int segmentBytes, int keptSegments) {
         this.disk = disk;
         this.worker = worker;
         this.segmentBytes = segmentBytes;
         this.keptSegments = keptSegments;
-        try {
-            disk.list(Segment.FOLDER).stream()
-                    .filter(name -> name.matches("\\d{12}\\" + Segment.SUFFIX))
-                    .forEach(name -> recover(Long.parseLong(name.replace(Segment.SUFFIX, ""))));
-        } catch (Corruption damage) {
-            close();
-            throw damage;
-        }
+        LogRecovery recovery = new LogRecovery(disk, this::group);
+        recovery.run();
+        segments.addAll(recovery.segments);
+        damage = recovery.damage;
         // A spare may be only partly allocated.
-        while (!segments.isEmpty() && segments.getLast().end() == 0) {
+        while (!segments.isEmpty()
+                && segments.getLast().end() == 0
+                && segments.getLast().number() != recovery.promisedNumber) {
             Segment empty = segments.removeLast();
             empty.close();
             disk.delete(Segment.path(empty.number()));
@@ -64,10 +64,20 @@ public final class SharedLog implements AutoCloseable {
         groups.values().forEach(GroupLog::synced);
     }
 
-    /** Moves a damaged log out of the way, in place of the last such log, so that an empty one can start. */
-    public static void setAside(Disk disk) {
-        disk.delete(SET_ASIDE);
-        disk.rename(Segment.FOLDER, SET_ASIDE);
+    /** What recovery had to pass over, if anything. A group may then have lost entries, as on an old disk. */
+    public Optional<Corruption> damage() {
+        return Optional.ofNullable(damage);
+    }
+
+    /** Whether it has never been written to. */
+    public boolean isBlank() {
+        return segments.size() == 1 && current().end() == 0;
+    }
+
+    /** Writes a blank log's first frame, so that from now on a blank one is known to be a lost one. */
+    public void begin() {
+        startFrame();
+        sync();
     }
 
     /** For a store with no other copy, which must not go on as if the damaged log had been empty. */
@@ -76,6 +86,14 @@ public final class SharedLog implements AutoCloseable {
             throw new Corruption("A damaged log was moved to " + SET_ASIDE + ", and no peer has a copy."
                     + " Restore the data folder from a backup");
         }
+    }
+
+    /** The groups that keep segments from being freed. */
+    public List<String> groupsWithEntries() {
+        return groups.entrySet().stream()
+                .filter(group -> group.getValue().oldestSegmentNeeded() != Long.MAX_VALUE)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     public GroupLog group(String name) {
@@ -88,8 +106,7 @@ public final class SharedLog implements AutoCloseable {
             return;
         }
         Segment current = segments.getLast();
-        current.append(frame);
-        frame.clear();
+        writeFrame();
         unsynced.forEach(GroupLog::synced);
         unsynced.clear();
         if (spare == null && !preparingSpare && current.end() >= segmentBytes / 2) {
@@ -97,9 +114,45 @@ public final class SharedLog implements AutoCloseable {
         }
         // With no spare yet the file just grows, which is slower but stalls nothing.
         if (spare != null && current.end() >= segmentBytes - segmentBytes / 32) {
-            previousEnd = current.end();
+            // A record without a name says that the log goes on, so that the loss of the next segment is noticed.
+            startFrame();
+            frame.put((byte) 0).putInt(spare.sizeBytes());
+            writeFrame();
             segments.add(spare);
             spare = null;
+        }
+    }
+
+    private void writeFrame() {
+        current().append(frame);
+        frame.clear();
+    }
+
+    /**
+     * Deletes the segments by which the log has outgrown its size, as far as checkpoints allow. It does not wait to be written
+     * to, since a full disk stops the writes.
+     *
+     * @param isStalled whether no checkpoint can cover more of the named group's entries, as when it has no leader. They are
+     *     then written again at the log's end, or they would keep every later segment
+     */
+    public void shrink(Predicate<String> isStalled) {
+        if (segments.size() <= wantedSegments()) {
+            return;
+        }
+        long oldest = segments.getFirst().number();
+        groups.forEach((name, group) -> {
+            if (group.oldestSegmentNeeded() <= oldest
+                    && isStalled.test(name)
+                    && group.pinnedBytes() <= Math.min(MOST_CARRIED_BYTES, group.pinnedSegments() * segmentBytes / 2)) {
+                group.carryForward();
+                frame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
+            }
+        });
+        // What lets a segment go, such as a reset, must be durable first.
+        sync();
+        List<Segment> obsolete = takeCovered(wantedSegments());
+        if (!obsolete.isEmpty()) {
+            worker.run(() -> delete(obsolete), () -> {});
         }
     }
 
@@ -117,14 +170,7 @@ public final class SharedLog implements AutoCloseable {
 
     /** Starts a record, and returns the buffer that takes its fields. Call it before changing the group. */
     ByteBuffer record(GroupLog group, int fieldBytes) {
-        if (frame.position() == 0) {
-            frame.position(Segment.HEADER_BYTES).put(VERSION);
-            if (current().end() == 0) {
-                // A segment restates what its groups need from earlier ones, so an idle group pins none.
-                frame.putInt(previousEnd);
-                groups.values().forEach(GroupLog::restate);
-            }
-        }
+        startFrame();
         if (group.markUnsynced()) {
             unsynced.add(group);
         }
@@ -135,28 +181,19 @@ public final class SharedLog implements AutoCloseable {
         return frame.put((byte) group.name().length).put(group.name());
     }
 
-    private void recover(long number) {
-        Segment previous = segments.peekLast();
-        if (previous != null && previous.number() != number - 1) {
-            throw new Corruption("The log lacks " + Segment.path(number - 1));
+    private void startFrame() {
+        if (frame.position() > 0) {
+            return;
         }
-        Segment segment = new Segment(disk, number);
-        segments.add(segment);
-        segment.recover(body -> {
-            Versions.require("log", body.get(), VERSION);
-            if (segment.end() == 0) {
-                // This tells a bad last frame of the segment before from a torn one.
-                int statedEnd = body.getInt();
-                if (previous != null && statedEnd != previous.end()) {
-                    throw previous.damagedAt(previous.end());
-                }
-            }
-            while (body.hasRemaining()) {
-                byte[] name = new byte[Byte.toUnsignedInt(body.get())];
-                body.get(name);
-                group(new String(name, UTF_8)).recover(body, segment, previous == null);
-            }
-        });
+        frame.position(Segment.HEADER_BYTES).put(VERSION);
+        if (current().end() == 0) {
+            Optional<Segment> previous = segments.reversed().stream().skip(1).findFirst();
+            frame.putInt(previous.map(Segment::end).orElse(0))
+                    .putInt(previous.map(Segment::fingerprint).orElse(0))
+                    .putInt(current().sizeBytes());
+            // A segment restates what its groups need from earlier ones, so an idle group pins none.
+            groups.values().forEach(GroupLog::restate);
+        }
     }
 
     /** While stretched it keeps twice as much, and no more, so that a slow peer can't fill the disk. */
@@ -166,31 +203,48 @@ public final class SharedLog implements AutoCloseable {
 
     private void prepareSpare(long number) {
         preparingSpare = true;
-        List<Segment> obsolete = new ArrayList<>();
-        while (segments.size() >= (stretched ? 2 * keptSegments : keptSegments) && isCovered(segments.getFirst())) {
-            Segment oldest = segments.removeFirst();
-            groups.values().forEach(group -> group.forget(oldest));
-            obsolete.add(oldest);
-        }
+        List<Segment> obsolete = takeCovered(wantedSegments() - 1);
         worker.call(() -> recycle(obsolete, number), segment -> {
             spare = segment;
             preparingSpare = false;
         });
     }
 
+    private int wantedSegments() {
+        return stretched ? 2 * keptSegments : keptSegments;
+    }
+
+    /** Takes the oldest segments out of the log, until so many are left or one is still needed. */
+    private List<Segment> takeCovered(int left) {
+        List<Segment> obsolete = new ArrayList<>();
+        while (segments.size() > left && isCovered(segments.getFirst())) {
+            Segment oldest = segments.removeFirst();
+            groups.values().forEach(group -> group.forget(oldest));
+            obsolete.add(oldest);
+        }
+        return obsolete;
+    }
+
     private boolean isCovered(Segment segment) {
         return groups.values().stream().allMatch(group -> group.oldestSegmentNeeded() > segment.number());
     }
 
-    /** Goes from the oldest on, so that a crash leaves no gap. */
     private Segment recycle(List<Segment> obsolete, long number) {
         if (obsolete.isEmpty()) {
             return Segment.allocate(disk, number, segmentBytes, new Pace()::stride);
         }
-        obsolete.forEach(Segment::close);
         Segment reused = obsolete.removeLast();
-        obsolete.forEach(segment -> disk.delete(Segment.path(segment.number())));
+        delete(obsolete);
+        reused.close();
         disk.rename(Segment.path(reused.number()), Segment.path(number));
         return new Segment(disk, number);
+    }
+
+    /** Goes from the oldest on, so that a crash leaves no gap. */
+    private void delete(List<Segment> obsolete) {
+        for (Segment segment : obsolete) {
+            segment.close();
+            disk.delete(Segment.path(segment.number()));
+        }
     }
 }

@@ -2,7 +2,6 @@ package larkspur.storage;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class SortedDatabase implements Database {
     private final FileSet files;
     private final Merger merger;
+    private final Scrub scrub;
     private final Runnable onDamage;
 
     // Only the loop uses these.
@@ -20,11 +20,12 @@ final class SortedDatabase implements Database {
     private final BlockPool blocks = new BlockPool();
     private final Block block = blocks.take();
 
-    SortedDatabase(FileSet files, Executor merges, Runnable onDamage) {
+    SortedDatabase(FileSet files, Merges merges, Runnable onDamage) {
         this.files = files;
         this.onDamage = onDamage;
         this.merger = new Merger(files, merges, onDamage);
-        merger.consider();
+        this.scrub = new Scrub(files);
+        merger.start();
     }
 
     @Override
@@ -71,28 +72,32 @@ final class SortedDatabase implements Database {
 
     @Override
     public void write(Stream<Effect> effects, Position checkpoint) {
-        merger.keepUp();
+        merger.requireSound();
         Pace pace = new Pace();
-        SortedFile file = files.write(
-                false,
-                writer -> effects.forEachOrdered(effect -> {
-                    if (effect.kind() == Effect.Kind.DELETE_RANGE) {
-                        writer.countHidden(rowsBetween(effect.key(), Key.of(effect.value())));
-                    }
+        try {
+            SortedFile file = files.write(false, writer -> {
+                DeadRows dead = new DeadRows(files, writer);
+                effects.forEachOrdered(effect -> {
+                    dead.count(effect);
                     writer.add(effect);
                     pace.step();
-                }));
-        files.add(file, checkpoint);
+                });
+            });
+            files.add(file, checkpoint);
+        } catch (Corruption damage) {
+            throw reported(damage);
+        }
         merger.consider();
     }
 
-    private long rowsBetween(Key from, Key to) {
-        List<SortedFile> all = files.acquire();
-        try {
-            return all.stream().mapToLong(file -> file.rowsBetween(from, to)).sum();
-        } finally {
-            files.release();
-        }
+    @Override
+    public void retryMerges() {
+        merger.consider();
+    }
+
+    @Override
+    public boolean scrub(int bytes) {
+        return scrub.step(bytes);
     }
 
     @Override

@@ -4,13 +4,17 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import larkspur.platform.Disk;
 
-/** A node's databases of sorted files, which share one thread for merges. */
+/** A node's databases of sorted files, which share the threads for merges. */
 public final class SortedEngine implements Database.Engine {
     private final Disk disk;
-    private final Executor merges;
+    private final Merges merges;
 
-    /** The executor must run its tasks one after another. */
+    /** With one thread for all merges, which must run its tasks one after another. */
     public SortedEngine(Disk disk, Executor merges) {
+        this(disk, new Merges(merges, merges, () -> false));
+    }
+
+    public SortedEngine(Disk disk, Merges merges) {
         this.disk = disk;
         this.merges = merges;
     }
@@ -21,6 +25,7 @@ public final class SortedEngine implements Database.Engine {
             Manifest manifest = Manifest.read(disk, folder).orElseGet(() -> create(folder));
             FileSet files = new FileSet(disk, folder, manifest);
             manifest.deleteOtherFiles(disk, folder);
+            files.recordFingerprints();
             return new SortedDatabase(files, merges, onDamage);
         } catch (Corruption damage) {
             onDamage.run();
@@ -47,13 +52,19 @@ public final class SortedEngine implements Database.Engine {
         }
     }
 
+    @Override
+    public Position lastCheckpoint(String folder) {
+        return Manifest.lastCheckpoint(disk, folder);
+    }
+
     /** A folder without a manifest passes: opening it either reads all of it or finds the damage. */
     @Override
     public void verify(String folder, Runnable onDamage) {
         try {
-            for (String name : Manifest.read(disk, folder).map(Manifest::files).orElse(List.of())) {
-                try (SortedFile file = new SortedFile(disk, folder, name)) {
-                    file.verify();
+            for (Manifest.Entry entry :
+                    Manifest.read(disk, folder).map(Manifest::files).orElse(List.of())) {
+                try (SortedFile file = entry.open(disk, folder)) {
+                    file.verify(0, file.sizeBytes);
                 }
             }
         } catch (Corruption damage) {

@@ -4,16 +4,19 @@ import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
+import java.util.zip.CRC32C;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows in order, which never change: {@link Section}s, a directory, and the directory's length. The directory holds a version,
- * two counts of the older rows that the file replaces, the sections' places, and the deleted ranges. Any thread may read.
+ * two counts of the older rows that the file replaces, their bytes, a checksum of the blocks' checksums, the sections' places, and
+ * the deleted ranges. Version 1 lacks the bytes and that checksum. Any thread may read.
  */
 final class SortedFile implements AutoCloseable {
-    static final byte VERSION = 1;
+    static final byte VERSION = 2;
 
     /** That of a file of a terabyte is smaller. */
     private static final int MOST_DIRECTORY_BYTES = 64 << 20;
@@ -27,6 +30,12 @@ final class SortedFile implements AutoCloseable {
     final long replacingRows;
     /** About how many older rows lie in its deleted ranges. */
     final long hiddenRows;
+
+    /** About how many bytes of older files its rows and ranges have made useless. */
+    final long deadBytes;
+
+    /** Tells it from any other file: its size, and a checksum of its directory and indexes. */
+    final long fingerprint;
 
     final DeletedRanges ranges = new DeletedRanges();
     final Section[] sections;
@@ -45,11 +54,17 @@ final class SortedFile implements AutoCloseable {
         try {
             sizeBytes = file.size();
             ByteBuffer directory = readDirectory();
-            Versions.require("sorted file", directory.get(), VERSION);
+            CRC32C contents = new CRC32C();
+            contents.update(directory.duplicate());
+            int version = Versions.requireUpTo("sorted file", directory.get(), VERSION);
             replacingRows = directory.getLong();
             hiddenRows = directory.getLong();
+            deadBytes = version == 1 ? 0 : directory.getLong();
+            // The checksum of the blocks is there only to enter the fingerprint.
+            directory.position(directory.position() + (version == 1 ? 0 : Integer.BYTES));
             sections = new Section[directory.getInt()];
-            Arrays.setAll(sections, _ -> readSection(Section.Place.read(directory)));
+            Arrays.setAll(sections, _ -> readSection(Section.Place.read(directory), contents));
+            fingerprint = (sizeBytes << Integer.SIZE) | contents.getValue();
             Effects.decode(ByteString.copyFrom(directory)).forEach(ranges::add);
         } catch (StorageFailure failure) {
             close();
@@ -74,8 +89,9 @@ final class SortedFile implements AutoCloseable {
         return Sealed.read(file, end - length, length, path);
     }
 
-    private Section readSection(Section.Place place) {
+    private Section readSection(Section.Place place, CRC32C contents) {
         ByteBuffer index = Sealed.read(file, place.indexAt(), place.indexBytes(), path);
+        contents.update(index.duplicate());
         return new Section(
                 place, memory.allocate(index.remaining(), CACHE_LINE_BYTES).copyFrom(MemorySegment.ofBuffer(index)));
     }
@@ -101,8 +117,8 @@ final class SortedFile implements AutoCloseable {
 
     /** Returns whether the file has a row or a delete under the key. If so, the block is at it. */
     boolean find(Key key, long head, long hash, Block block) {
-        int number = sectionOf(key, head);
-        if (number < 0 || sections[number].table != key.table() || !sections[number].mayHold(hash)) {
+        int number = sectionThatMayHold(key, head, hash);
+        if (number < 0) {
             return false;
         }
         load(sections[number], sections[number].blockOf(key), block);
@@ -115,29 +131,67 @@ final class SortedFile implements AutoCloseable {
         return false;
     }
 
+    private int sectionThatMayHold(Key key, long head, long hash) {
+        int number = sectionOf(key, head);
+        return number >= 0 && sections[number].table == key.table() && sections[number].mayHold(hash) ? number : -1;
+    }
+
     void load(Section section, int number, Block into) {
         into.load(file, section.startOf(number), section.lengthOf(number), path);
     }
 
-    /** An estimate from the index. */
-    long rowsBetween(Key from, Key to) {
-        long count = 0;
-        for (int number = Math.max(0, sectionOf(from, from.head())); number <= sectionOf(to, to.head()); number++) {
-            Section section = sections[number];
-            if (section.table == from.table()) {
-                long blocks = (long) section.blockOf(to) - section.blockOf(from);
-                count += blocks * section.place.rows() / section.place.blocks();
-            }
-        }
-        return count;
+    /** The stored length of the block that may hold the key, or 0 if the index shows that none does. */
+    int blockBytesOf(Key key, long hash) {
+        int number = sectionThatMayHold(key, key.head(), hash);
+        return number < 0 ? 0 : sections[number].lengthOf(sections[number].blockOf(key));
     }
 
-    void verify() {
+    /** An estimate from the index. */
+    long rowsBetween(Key from, Key to) {
+        return sumBetween(
+                from,
+                to,
+                section -> ((long) section.blockOf(to) - section.blockOf(from))
+                        * section.place.rows()
+                        / section.place.blocks());
+    }
+
+    /** An estimate from the index. */
+    long bytesBetween(Key from, Key to) {
+        return sumBetween(
+                from, to, section -> section.startOf(section.blockOf(to)) - section.startOf(section.blockOf(from)));
+    }
+
+    private long sumBetween(Key from, Key to, ToLongFunction<Section> share) {
+        long sum = 0;
+        for (int number = Math.max(0, sectionOf(from, from.head())); number <= sectionOf(to, to.head()); number++) {
+            sum += sections[number].table == from.table() ? share.applyAsLong(sections[number]) : 0;
+        }
+        return sum;
+    }
+
+    /**
+     * Reads the blocks and indexes that start in a stretch of the file, and throws {@link Corruption} if one is damaged. The last
+     * stretch takes the directory too.
+     */
+    void verify(long from, long to) {
         Block block = new BlockPool().take();
         for (Section section : sections) {
-            for (int number = 0; number < section.place.blocks(); number++) {
-                load(section, number, block);
+            Section.Place place = section.place;
+            if (place.indexAt() < from || place.blocksAt() >= to) {
+                continue;
             }
+            for (int number = 0; number < place.blocks() && section.startOf(number) < to; number++) {
+                if (section.startOf(number) >= from) {
+                    load(section, number, block);
+                }
+            }
+            if (place.indexAt() < to) {
+                Sealed.read(file, place.indexAt(), place.indexBytes(), path);
+            }
+        }
+        if (to >= sizeBytes) {
+            readDirectory();
         }
     }
 

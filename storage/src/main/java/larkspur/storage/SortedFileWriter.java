@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import larkspur.platform.Disk;
 
 /** Writes a {@link SortedFile}, from rows that come in order. */
@@ -21,6 +22,7 @@ final class SortedFileWriter implements AutoCloseable {
     private final SectionBuilder section = new SectionBuilder();
     private final List<Section.Place> sections = new ArrayList<>();
     private final DeletedRanges ranges = new DeletedRanges();
+    private final CRC32C blockChecksums = new CRC32C();
     private byte[] block = new byte[2 * Block.USUAL_BYTES];
     private int blockBytes;
     private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
@@ -28,6 +30,7 @@ final class SortedFileWriter implements AutoCloseable {
     private long syncedBytes;
     private long rowsOverOlder;
     private long rowsInRanges;
+    private long deadBytes;
 
     SortedFileWriter(Disk.File file) {
         this.file = file;
@@ -66,6 +69,11 @@ final class SortedFileWriter implements AutoCloseable {
         rowsInRanges += rows;
     }
 
+    /** Notes about how many bytes of older files its rows and ranges make useless. */
+    void countDead(long bytes) {
+        deadBytes += bytes;
+    }
+
     /**
      * Makes the file durable.
      *
@@ -89,6 +97,8 @@ final class SortedFileWriter implements AutoCloseable {
             out.writeByte(SortedFile.VERSION);
             out.writeLong(replacingRows);
             out.writeLong(rowsInRanges);
+            out.writeLong(deadBytes);
+            out.writeInt((int) blockChecksums.getValue());
             out.writeInt(sections.size());
             for (Section.Place place : sections) {
                 place.writeTo(out);
@@ -103,6 +113,7 @@ final class SortedFileWriter implements AutoCloseable {
     private void endBlock() {
         reserve(Block.mostStoredBytes(blockBytes));
         Block.store(block, blockBytes, buffer);
+        blockChecksums.update(buffer.slice(buffer.position() - Sealed.CHECKSUM_BYTES, Sealed.CHECKSUM_BYTES));
         blockBytes = 0;
         section.endBlock(sizeBytes());
     }
@@ -115,7 +126,7 @@ final class SortedFileWriter implements AutoCloseable {
                 section.finish(sizeBytes(), index -> reserve(index.remaining()).put(index)));
     }
 
-    private long sizeBytes() {
+    long sizeBytes() {
         return writtenBytes + buffer.position();
     }
 

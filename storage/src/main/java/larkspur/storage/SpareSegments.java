@@ -9,19 +9,23 @@ import larkspur.platform.Disk;
  * logging that many bytes, so a node does it before it starts and not in its first sale.
  */
 public final class SpareSegments {
-    /** Apart from the log, whose folder shows that a node has run here. */
-    static final String FOLDER = "log-spares";
+    /** Inside the log's folder, which may be on a disk of its own: a rename can't leave its disk. */
+    static final String FOLDER = Segment.FOLDER + "/spares";
+
+    /** Where earlier releases kept them. */
+    private static final String OLD_FOLDER = "log-spares";
 
     private SpareSegments() {}
 
     /**
-     * Adds spares until they and the log's own segments are that many. Call it while the log is closed.
+     * Adds or deletes spares until they and the log's own segments are that many. Call it while the log is closed.
      *
      * @param goOn is asked before each new file
      * @return how many it has added
      */
     public static int prepare(Disk disk, int segmentBytes, int keptSegments, BooleanSupplier goOn) {
-        int wanted = keptSegments - disk.list(Segment.FOLDER).size();
+        disk.delete(OLD_FOLDER);
+        int wanted = keptSegments - Segment.numbers(disk).size();
         int ready = 0;
         for (String name : disk.list(FOLDER)) {
             // A crash leaves a short file, and another disk limit asks for another size or fewer.

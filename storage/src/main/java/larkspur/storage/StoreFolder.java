@@ -39,7 +39,8 @@ public final class StoreFolder {
     /**
      * Opens the rows at a start.
      *
-     * @param hasPeers whether there is another copy. If so, damaged rows are thrown away
+     * @param hasPeers whether there may be another copy. If so, damaged rows open as {@link Rows#lost lost}. Their files stay until a
+     *     snapshot replaces them, since the other copies may be no better
      */
     public Rows recover(boolean hasPeers) {
         disk.delete(path(INCOMING));
@@ -49,17 +50,22 @@ public final class StoreFolder {
         }
         try {
             if (has(DAMAGED)) {
-                throw new Corruption("A checksum failed in " + path(ROWS) + " before this start");
+                throw new Corruption("The rows in " + path(ROWS) + " were found damaged before this start");
             }
             return open();
         } catch (Corruption damage) {
             if (!hasPeers) {
-                throw damage;
+                throw damage.withoutOtherCopy();
             }
-            LOG.error("{}. This replica will be rebuilt from its peers", damage.getMessage());
-            discardRows();
-            return open();
+            return giveUp(damage);
         }
+    }
+
+    /** Marks the rows, which must be closed, as damaged. */
+    public Rows giveUp(Corruption damage) {
+        LOG.error("{}. This replica serves nothing until a peer has sent it sound rows", damage.getMessage());
+        markDamaged();
+        return Rows.lost(engine.lastCheckpoint(path(ROWS)));
     }
 
     /** Replaces the rows, which must be closed, with the incoming snapshot, whose files must be synced. */
@@ -67,14 +73,25 @@ public final class StoreFolder {
         // From here on a restart finishes the job.
         disk.rename(path(INCOMING), path(COMPLETE));
         replaceRows();
-        return open();
+        try {
+            return open();
+        } catch (Corruption damage) {
+            return giveUp(damage);
+        }
     }
 
-    /** Deletes the replica, whose rows must be closed. What a crash leaves of them counts as damaged. */
+    /** Deletes the replica, whose rows must be closed. They are moved first, so that a crash leaves all of them or none. */
     public void delete() {
-        markDamaged();
-        discardRows();
+        disk.delete(path(INCOMING));
+        if (has(ROWS)) {
+            disk.rename(path(ROWS), path(INCOMING));
+        }
         disk.delete(root);
+    }
+
+    /** How much a snapshot may add to this disk. */
+    public long spareBytes() {
+        return disk.spareBytes(STORES);
     }
 
     /** The stores that have a folder. */
@@ -82,7 +99,10 @@ public final class StoreFolder {
         return disk.list(STORES);
     }
 
-    /** Damage seldom comes alone, and each find at run time stops the node. So a start after one reads all stores through. */
+    /**
+     * Damage seldom comes alone, and each find at run time stops the node. So a start after one reads all stores through. That also
+     * clears rows whose damage was a read error that has passed, or whose files have been put back.
+     */
     public static void inspectAfterDamage(Disk disk, Database.Engine engine) {
         List<StoreFolder> folders = stores(disk).stream()
                 .map(store -> new StoreFolder(disk, engine, store))
@@ -95,6 +115,7 @@ public final class StoreFolder {
     private void inspect() {
         try {
             engine.verify(path(ROWS), this::markDamaged);
+            disk.delete(path(DAMAGED));
         } catch (StorageFailure failure) {
             LOG.warn("{}", failure.getMessage());
         }
@@ -106,13 +127,9 @@ public final class StoreFolder {
     }
 
     private void replaceRows() {
-        discardRows();
-        disk.rename(path(COMPLETE), path(ROWS));
-    }
-
-    private void discardRows() {
         disk.delete(path(ROWS));
         disk.delete(path(DAMAGED));
+        disk.rename(path(COMPLETE), path(ROWS));
     }
 
     private Rows open() {

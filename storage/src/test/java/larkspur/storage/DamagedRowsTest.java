@@ -4,6 +4,7 @@ import static larkspur.storage.Fixtures.effect;
 import static larkspur.storage.Fixtures.key;
 import static larkspur.storage.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,13 +36,17 @@ class DamagedRowsTest {
         disk = new FileDisk(root);
         engine = new SortedEngine(disk, Fixtures.MERGES);
         folder = new StoreFolder(disk, engine, "s");
-        try (Database database = folder.recover(true).database()) {
-            for (int index = 1; index <= CHECKPOINTS; index++) {
-                database.write(Stream.of(effect(Effect.Kind.PUT, "order" + index, "paid")), new Position(1, index));
-            }
-        }
+        writeCheckpoints("paid");
         for (String name : disk.list(ROWS)) {
             sound.put(name, Files.readAllBytes(rows.resolve(name)));
+        }
+    }
+
+    private void writeCheckpoints(String value) {
+        try (Database database = folder.recover(true).database()) {
+            for (int index = 1; index <= CHECKPOINTS; index++) {
+                database.write(Stream.of(effect(Effect.Kind.PUT, "order" + index, value)), new Position(1, index));
+            }
         }
     }
 
@@ -84,6 +89,46 @@ class DamagedRowsTest {
         }
     }
 
+    /** Names start again when a replica is rebuilt. These files differ only in a value, and have the same sizes and indexes. */
+    @Test
+    void anyFileMayBeASoundOneFromAnEarlierLifeOfTheReplica() throws IOException {
+        Map<String, byte[]> earlier = new HashMap<>();
+        disk.delete("stores/s");
+        writeCheckpoints("owed");
+        for (String name : disk.list(ROWS)) {
+            earlier.put(name, Files.readAllBytes(rows.resolve(name)));
+        }
+        assertThat(earlier.keySet()).isEqualTo(sound.keySet());
+        for (var file : earlier.entrySet()) {
+            restore();
+            Files.write(rows.resolve(file.getKey()), file.getValue());
+            requireSoundOrRebuilt(file.getKey() + " is from a backup");
+        }
+    }
+
+    @Test
+    void aScrubFindsAnyWrongByteInFilesThatAreOpen() throws IOException {
+        try (Database database = folder.recover(true).database()) {
+            for (var file : sound.entrySet()) {
+                for (int at = 0; at < file.getValue().length; at++) {
+                    byte[] bytes = file.getValue().clone();
+                    bytes[at] ^= 1;
+                    Files.write(rows.resolve(file.getKey()), bytes);
+                    assertThatThrownBy(() -> scrub(database), "byte %d of %s", at, file.getKey())
+                            .isInstanceOf(Corruption.class);
+                    Files.write(rows.resolve(file.getKey()), file.getValue());
+                    scrub(database);
+                }
+            }
+        }
+    }
+
+    private static void scrub(Database database) {
+        while (!database.scrub(20)) {
+            Thread.onSpinWait();
+        }
+    }
+
     private void restore() throws IOException {
         disk.delete("stores/s");
         Files.createDirectories(rows);
@@ -101,12 +146,16 @@ class DamagedRowsTest {
     }
 
     private void requireRowsOfTheCheckpoint(String damage) {
-        try (Database database = folder.recover(true).database()) {
+        Rows opened = folder.recover(true);
+        if (opened.areLost()) {
+            assertThat(opened.checkpoint().index()).as(damage).isIn(0L, (long) CHECKPOINTS);
+            return;
+        }
+        try (Database database = opened.database()) {
             long checkpoint = database.checkpoint().index();
+            assertThat(checkpoint).as(damage).isEqualTo(CHECKPOINTS);
             for (int index = 1; index <= CHECKPOINTS; index++) {
-                assertThat(database.get(key("order" + index)))
-                        .as(damage)
-                        .isEqualTo(index <= checkpoint ? text("paid") : null);
+                assertThat(database.get(key("order" + index))).as(damage).isEqualTo(text("paid"));
             }
         }
     }

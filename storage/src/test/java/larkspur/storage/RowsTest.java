@@ -112,7 +112,7 @@ class RowsTest {
         checkpoint();
 
         long stored = 0;
-        for (String name : Manifest.read(disk, ROWS).orElseThrow().files()) {
+        for (String name : Manifest.read(disk, ROWS).orElseThrow().fileNames()) {
             try (SortedFile file = new SortedFile(disk, ROWS, name)) {
                 stored += file.rows;
             }
@@ -204,13 +204,16 @@ class RowsTest {
     }
 
     @Test
-    void aBadChecksumHaltsAndTheNextStartDiscardsTheRows() {
+    void aBadChecksumHaltsAndTheNextStartKeepsTheFilesButUsesNone() {
         spoilTheOnlyTable();
         assertThatThrownBy(() -> rows.get(KeyView.of(key("a1000")))).isInstanceOf(Corruption.class);
         rows.database().close();
         assertThatThrownBy(() -> folder.recover(false)).isInstanceOf(Corruption.class);
+        List<String> files = disk.list(ROWS);
         restart();
-        assertThat(rows.applied()).isEqualTo(Position.START);
+        assertThat(rows.areLost()).isTrue();
+        assertThat(rows.checkpoint()).isEqualTo(new Position(1, index));
+        assertThat(disk.list(ROWS)).isEqualTo(files);
     }
 
     @Test
@@ -226,7 +229,7 @@ class RowsTest {
         checkpoint();
         disk.delete(onlyTable());
         restart();
-        assertThat(rows.applied()).isEqualTo(Position.START);
+        assertThat(rows.areLost()).isTrue();
     }
 
     @Test

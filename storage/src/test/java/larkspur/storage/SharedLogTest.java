@@ -5,19 +5,31 @@ import static larkspur.storage.Fixtures.text;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedLogTest {
     private static final int SEGMENT_BYTES = 8 * Segment.SECTOR_BYTES;
     private static final int KEPT_SEGMENTS = 4;
+    private static final String VOTE_AND_HEAD = "0161" + "01" + "00000000" + "ffffffff" // vote, restated
+            + "0161" + "04" + "00000000" + "0000000000000000"; // head
+    private static final String RECORDS = "0161" + "01" + "00000002" + "00000001" // vote
+            + "0161" + "03" + "00000001" + "0000000000000005" // reset
+            + "0161" + "02" + "00000002" + "0000000000000006" // entry
+            + "00000001" + "0000000000000005" + "00000001" + "78";
 
     private FileDisk disk;
     private SharedLog log;
@@ -101,27 +113,103 @@ class SharedLogTest {
         assertThat(log.group("a").lastIndex()).isEqualTo(22);
     }
 
+    private void assertDamage(String message) {
+        for (int start = 0; start < 2; start++) {
+            restart();
+            assertThat(log.damage().orElseThrow()).hasMessageContaining(message);
+        }
+    }
+
     @Test
-    void refusesDamageBeforeTheTail() {
+    void reportsDamageBeforeTheTailAndKeepsWhatFollowsIt() {
         append("a", 3);
         spoil(1, 1, 5);
-        assertThatThrownBy(this::restart)
-                .isInstanceOf(Corruption.class)
-                .hasMessage("The log is damaged at byte 512 of log/000000000001.log");
+        assertDamage("The log is damaged at byte 512 of log/000000000001.log");
+        assertThat(log.group("a").base()).isEqualTo(new Position(1, 2));
+        assertThat(log.group("a").knownCommitted()).isEqualTo(2);
+        append("a", 20);
+        restart();
+        assertThat(log.group("a").read(3)).isEqualTo(text("entry 3"));
+        assertThat(log.group("a").lastIndex()).isEqualTo(23);
     }
 
     @Test
-    void refusesABadLastFrameOfAnOlderSegment() {
+    void reportsABadLastFrameOfAnOlderSegment() {
         append("a", 10);
-        spoil(1, 7, 30);
-        assertThatThrownBy(this::restart).isInstanceOf(Corruption.class).hasMessageContaining("byte 3584");
+        spoil(1, 8, 17);
+        assertDamage("byte 4096");
     }
 
     @Test
-    void refusesAMissingSegment() {
+    void reportsAMissingSegment() {
         append("a", 20);
         disk.delete(Segment.path(2));
-        assertThatThrownBy(this::restart).hasMessage("The log lacks log/000000000002.log");
+        assertDamage("The log lacks log/000000000002.log");
+        assertThat(log.group("a").base()).isEqualTo(new Position(1, 16));
+    }
+
+    @Test
+    void reportsAMissingLastSegment() {
+        append("a", 10);
+        disk.delete(Segment.path(2));
+        assertDamage("The log lacks log/000000000002.log");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 1024", "10, 2, 512", "10, 2, 0"})
+    void reportsALastSegmentThatIsCutShort(int entries, int segment, int length) throws IOException {
+        append("a", entries);
+        Path file = disk.locate(Segment.path(segment));
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), length));
+        assertDamage(Segment.path(segment));
+    }
+
+    @Test
+    void aStopAtAnyFrameLeavesNoDamage() {
+        for (int entry = 1; entry <= 30; entry++) {
+            append("a", 1);
+            restart();
+            restart();
+            assertThat(log.damage()).isEmpty();
+            assertThat(log.group("a").lastIndex()).isEqualTo(entry);
+        }
+        // A restart drops a spare that is not yet in use, so this is the only way to stop just after a switch.
+        for (int entries = 1; entries <= 8; entries++) {
+            append("a", entries);
+            restart();
+            restart();
+            assertThat(log.damage()).isEmpty();
+        }
+    }
+
+    @Test
+    void knowsASegmentFromAnotherOfTheSameNumberAndLength() throws IOException {
+        append("other", 10);
+        byte[] backup = Files.readAllBytes(disk.locate(Segment.path(1)));
+        disk.delete(Segment.FOLDER);
+        restart();
+        append("a", 10);
+        Files.write(disk.locate(Segment.path(1)), backup);
+        assertDamage(Segment.path(1));
+    }
+
+    @Test
+    void carriesAStalledGroupsEntriesForwardAndShrinksWithoutFurtherWrites() {
+        append("stalled", 3);
+        log.group("stalled").checkpointed(1);
+        append("busy", 80);
+        log.group("busy").checkpointed(80);
+        log.shrink(_ -> false);
+        assertThat(Segment.numbers(disk)).hasSizeGreaterThan(10);
+
+        log.shrink(_ -> true);
+        assertThat(Segment.numbers(disk)).hasSizeLessThanOrEqualTo(KEPT_SEGMENTS + 1);
+        restart();
+        GroupLog stalled = log.group("stalled");
+        assertThat(log.damage()).isEmpty();
+        assertThat(stalled.base()).isEqualTo(new Position(1, 1));
+        assertThat(stalled.knownCommitted()).isEqualTo(2);
+        assertThat(List.of(stalled.read(2), stalled.read(3))).containsExactly(text("entry 2"), text("entry 3"));
     }
 
     @Test
@@ -169,7 +257,8 @@ class SharedLogTest {
         for (int round = 0; round < 10; round++) {
             append("a", 8);
             log.group("a").checkpointed(log.group("a").lastIndex());
-            assertThat(disk.list("log").size() + disk.list(SpareSegments.FOLDER).size())
+            assertThat(Segment.numbers(disk).size()
+                            + disk.list(SpareSegments.FOLDER).size())
                     .isEqualTo(KEPT_SEGMENTS);
         }
         assertThat(disk.list(SpareSegments.FOLDER)).isEmpty();
@@ -190,6 +279,14 @@ class SharedLogTest {
         assertThat(disk.list(SpareSegments.FOLDER)).hasSize(KEPT_SEGMENTS - 1).doesNotContain("0");
     }
 
+    /** The log's folder may be a disk of its own, and a rename can't cross disks. */
+    @Test
+    void sparesAreOnTheLogsDisk() {
+        log.close();
+        prepareSpares();
+        assertThat(disk.list("")).containsExactly("log", "storage.lock");
+    }
+
     private int prepareSpares() {
         return SpareSegments.prepare(disk, SEGMENT_BYTES, KEPT_SEGMENTS, () -> true);
     }
@@ -201,16 +298,27 @@ class SharedLogTest {
         log.group("a").append(new Position(2, 6), text("x"), 5);
         log.sync();
         try (Disk.File file = disk.open(Segment.path(1))) {
-            assertThat(HexFormat.of().formatHex(file.read(0, 105)))
-                    .isEqualTo("a43c382e" + "00000069" + "0000000000000001" // checksum, length, segment
-                            + "01" + "00000000" // version, end of the segment before
-                            + "0161" + "01" + "00000000" + "ffffffff" // vote, restated
-                            + "0161" + "04" + "00000000" + "0000000000000000" // head
-                            + "0161" + "01" + "00000002" + "00000001" // vote
-                            + "0161" + "03" + "00000001" + "0000000000000005" // reset
-                            + "0161" + "02" + "00000002" + "0000000000000006" // entry
-                            + "00000001" + "0000000000000005" + "00000001" + "78");
+            assertThat(HexFormat.of().formatHex(file.read(0, 121)))
+                    .isEqualTo("7d4e1748" + "00000079" + "0000000000000001" // checksum, length, segment
+                            + "02" + "00000000" + "00000000" // version, end and fingerprint of the segment before
+                            + "00001000" // this one's size
+                            + VOTE_AND_HEAD + "0000000000000000" // known to be committed
+                            + RECORDS);
         }
+    }
+
+    @Test
+    void framesOfVersion1AreReadAndFollowedByNewOnes() {
+        try (Disk.File file = disk.open(Segment.path(1))) {
+            String frame = "a43c382e" + "00000069" + "0000000000000001" + "01" + "00000000" + VOTE_AND_HEAD + RECORDS;
+            file.write(0, ByteBuffer.wrap(HexFormat.of().parseHex(frame)));
+        }
+        restart();
+        append("b", 10);
+        restart();
+        assertThat(log.damage()).isEmpty();
+        assertThat(log.group("a").read(6)).isEqualTo(text("x"));
+        assertThat(log.group("b").lastIndex()).isEqualTo(10);
     }
 
     @Test
@@ -218,10 +326,10 @@ class SharedLogTest {
         Segment segment = new Segment(disk, 1);
         segment.append(ByteBuffer.allocate(2 * Segment.PAGE_BYTES)
                 .position(Segment.HEADER_BYTES)
-                .put((byte) 2));
+                .put((byte) 3));
         segment.close();
         assertThatThrownBy(this::restart)
                 .isExactlyInstanceOf(StorageFailure.class)
-                .hasMessage("Found a log of format version 2, but this Larkspur reads only version 1");
+                .hasMessage("Found a log of format version 3, but this Larkspur reads only versions 1 to 2");
     }
 }

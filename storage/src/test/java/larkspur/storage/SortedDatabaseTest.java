@@ -32,6 +32,12 @@ class SortedDatabaseTest {
     /** Short, as long as a prefix, and longer than a head, so that keys differ before, at and after each. */
     private static final List<String> STEMS = List.of("a", "a-s", "b-ste", "b-stem-of-some-length", "c\u007f\u007f");
 
+    private static final String BLOCK_AND_INDEX =
+            "00000013f0040101610131020a612d6c6f6e672d6b657901326b679fe51801200000400008000010"
+                    + "8000404200000000a0101040040012000a00010008e1000000000000000000001d0000000161c602be7d";
+    private static final String PLACES_AND_RANGES =
+            "0000000100000001610000000000000000000000000000001d00000035000000010000000100000002010401620163";
+
     private final Random random = new Random(1);
     private final NavigableMap<Key, ByteString> model = new TreeMap<>();
 
@@ -121,15 +127,40 @@ class SortedDatabaseTest {
                 effect(Kind.INSERT, "a", "1"),
                 effect(Kind.PUT, "a-long-key", "2")));
         assertThat(disk.list(ROWS)).containsExactly("000000000001.sst", "000000000002.manifest");
-        assertThat(HexFormat.of()
-                        .formatHex(Files.readAllBytes(root.resolve(ROWS).resolve("000000000001.sst"))))
-                .isEqualTo("00000013f0040101610131020a612d6c6f6e672d6b657901326b679fe51801200000400008000010"
-                        + "8000404200000000a0101040040012000a00010008e1000000000000000000001d0000000161c602"
-                        + "be7d0100000000000000010000000000000000000000010000000161000000000000000000000000"
-                        + "0000001d000000350000000100000001000000020104016201635165d46300000044");
-        assertThat(HexFormat.of()
-                        .formatHex(Files.readAllBytes(root.resolve(ROWS).resolve("000000000002.manifest"))))
-                .isEqualTo("0100000000000000020000000100000000000000013030303030303030303030312e73737404e59ee1");
+        assertThat(hexOf("000000000001.sst"))
+                .isEqualTo(BLOCK_AND_INDEX
+                        + "02" + "0000000000000001" + "0000000000000000" + "0000000000000000" + "07ed4853"
+                        + PLACES_AND_RANGES + "3c9a323b00000050");
+        assertThat(hexOf("000000000002.manifest"))
+                .isEqualTo("02" + "0000000000000002" + "00000001" + "0000000000000001"
+                        + "3030303030303030303030312e737374" + "20" + "30303030303061363031353465346463" + "21325ad2");
+    }
+
+    @Test
+    void filesOfVersion1OpenAndGainFingerprints() throws IOException {
+        database.close();
+        disk.delete(ROWS);
+        Path folder = Files.createDirectory(root.resolve(ROWS));
+        Files.write(
+                folder.resolve("000000000001.sst"),
+                HexFormat.of()
+                        .parseHex(BLOCK_AND_INDEX + "01" + "0000000000000001" + "0000000000000000" + PLACES_AND_RANGES
+                                + "5165d46300000044"));
+        Files.write(
+                folder.resolve("000000000002.manifest"),
+                HexFormat.of()
+                        .parseHex(
+                                "0100000000000000020000000100000000000000013030303030303030303030312e73737404e59ee1"));
+        database = new SortedEngine(disk, Runnable::run).open(ROWS, () -> {});
+        assertThat(database.checkpoint()).isEqualTo(new Position(1, 1));
+        assertThat(database.get(key("a-long-key"))).isEqualTo(text("2"));
+        assertThat(Manifest.read(disk, ROWS).orElseThrow().files())
+                .singleElement()
+                .matches(file -> file.fingerprint().isPresent());
+    }
+
+    private String hexOf(String name) throws IOException {
+        return HexFormat.of().formatHex(Files.readAllBytes(root.resolve(ROWS).resolve(name)));
     }
 
     private void write(List<Effect> effects) {

@@ -36,17 +36,15 @@ public final class MemoryEngine implements Database.Engine {
     @Override
     public Database open(String folder, Runnable onDamage) {
         MemoryDatabase database = new MemoryDatabase(folder);
-        for (String name : tables(folder)) {
-            byte[] bytes = read(folder + "/" + name);
-            ByteBuffer header = ByteBuffer.wrap(bytes);
-            int checksum = header.getInt();
-            header.putInt(0, 0);
-            if (Checksum.of(bytes) != checksum) {
-                onDamage.run();
-                throw new Corruption(folder + "/" + name + " is damaged");
+        try {
+            for (String name : tables(folder)) {
+                ByteBuffer table = readTable(folder + "/" + name);
+                Position position = positionOf(table);
+                database.apply(Effects.decode(ByteString.copyFrom(table)), position);
             }
-            Position position = new Position(header.getInt(), header.getLong());
-            database.apply(Effects.decode(ByteString.copyFrom(header)), position);
+        } catch (Corruption damage) {
+            onDamage.run();
+            throw damage;
         }
         return database;
     }
@@ -54,6 +52,32 @@ public final class MemoryEngine implements Database.Engine {
     @Override
     public void verify(String folder, Runnable onDamage) {
         open(folder, onDamage).close();
+    }
+
+    @Override
+    public Position lastCheckpoint(String folder) {
+        List<String> names = tables(folder);
+        try {
+            return names.isEmpty() ? Position.START : positionOf(readTable(folder + "/" + names.getLast()));
+        } catch (Corruption _) {
+            return Position.START;
+        }
+    }
+
+    /** What follows the checksum. */
+    private ByteBuffer readTable(String path) {
+        byte[] bytes = read(path);
+        ByteBuffer table = ByteBuffer.wrap(bytes);
+        int checksum = table.getInt();
+        table.putInt(0, 0);
+        if (Checksum.of(bytes) != checksum) {
+            throw new Corruption(path + " is damaged");
+        }
+        return table;
+    }
+
+    private static Position positionOf(ByteBuffer table) {
+        return new Position(table.getInt(), table.getLong());
     }
 
     private List<String> tables(String folder) {
@@ -149,6 +173,15 @@ public final class MemoryEngine implements Database.Engine {
                 }
             }
             checkpoint = position;
+        }
+
+        @Override
+        public void retryMerges() {}
+
+        @Override
+        public boolean scrub(int bytes) {
+            tables(folder).forEach(name -> readTable(folder + "/" + name));
+            return true;
         }
 
         @Override

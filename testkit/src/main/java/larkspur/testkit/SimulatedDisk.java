@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
+import larkspur.storage.Corruption;
 import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that keeps only what {@link Disk} promises. It outlives the processes that use it. */
@@ -30,6 +31,7 @@ public final class SimulatedDisk implements Disk {
     private @Nullable Runnable onCut;
     private boolean syncsLate;
     private boolean failsNextSync;
+    private long capacityBytes = Long.MAX_VALUE;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -76,6 +78,35 @@ public final class SimulatedDisk implements Disk {
     public void restore(SimulatedDisk backup) {
         wipe();
         backup.files.forEach((path, file) -> files.put(path, new MemoryFile(file.synced)));
+    }
+
+    /** Puts a backup's files back without emptying the folder first, as {@code cp -a} does. */
+    public void overlay(SimulatedDisk backup) {
+        backup.files.forEach((path, file) -> files.put(path, new MemoryFile(file.synced)));
+    }
+
+    /** A write that would take the files past this size fails. A tenth of it is not {@link #spareBytes spare}. */
+    public void setCapacity(long bytes) {
+        capacityBytes = bytes;
+    }
+
+    public long usedBytes() {
+        return files.values().stream().distinct().mapToLong(MemoryFile::size).sum();
+    }
+
+    @Override
+    public long spareBytes(String folder) {
+        return capacityBytes - capacityBytes / 10 - usedBytes();
+    }
+
+    /** Reads of that byte fail, until it is written again. */
+    public void makeUnreadable(String path, int offset) {
+        Objects.requireNonNull(files.get(path), path).unreadableAt = offset;
+    }
+
+    /** As when a loose cable is mended. */
+    public void makeAllReadable() {
+        files.values().forEach(file -> file.unreadableAt = -1);
     }
 
     public void flipBit(String path, int offset) {
@@ -149,6 +180,7 @@ public final class SimulatedDisk implements Disk {
         private byte[] synced;
         private byte[] cached;
         private boolean owesSync;
+        private long unreadableAt = -1;
 
         MemoryFile(byte[] content) {
             synced = content.clone();
@@ -162,8 +194,8 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public byte[] read(long offset, int length) {
-            if (offset + length > cached.length) {
-                throw new StorageFailure("Read past the end of a file");
+            if (offset + length > cached.length || (unreadableAt >= offset && unreadableAt < offset + length)) {
+                throw new Corruption("Could not read a file");
             }
             return Arrays.copyOfRange(cached, (int) offset, (int) offset + length);
         }
@@ -175,7 +207,12 @@ public final class SimulatedDisk implements Disk {
             }
             change();
             ByteString bytes = ByteString.copyFrom(buffer);
-            cached = grown(cached, (int) offset + bytes.size());
+            long end = offset + bytes.size();
+            if (capacityBytes < Long.MAX_VALUE && end > size() && usedBytes() + end - size() > capacityBytes) {
+                throw new StorageFailure("No space left on the disk");
+            }
+            unreadableAt = unreadableAt >= offset && unreadableAt < end ? -1 : unreadableAt;
+            cached = grown(cached, (int) end);
             bytes.copyTo(cached, (int) offset);
             for (int at = 0; at < bytes.size(); at += SECTOR_BYTES) {
                 unsynced.add(

@@ -3,10 +3,12 @@ package larkspur.testkit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
+import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 
 /** A simulated cluster whose two stores are kept busy by {@link Clerk}s. */
@@ -28,9 +30,13 @@ final class Office {
     final List<Shift> shifts = new ArrayList<>();
 
     Office(long seed, int size, Limits limits) {
+        this(seed, size, limits, UnaryOperator.identity());
+    }
+
+    Office(long seed, int size, Limits limits, UnaryOperator<Machine> wrap) {
         simulation = new Simulation(seed);
         nodes = IntStream.range(0, size).boxed().toList();
-        cluster = new SimulatedCluster(simulation, limits, this::boot);
+        cluster = new SimulatedCluster(simulation, limits, wrap, this::boot);
         nodes.forEach(cluster::start);
     }
 

@@ -32,7 +32,7 @@ class RandomFaultsTest {
     @MethodSource("seeds")
     void oneReplicaSurvivesLossesOfPower(long seed) {
         Office office = new Office(seed, 1, Office.TINY);
-        cutAllPowerOften(office);
+        cutAllPowerOften(office, 20);
         office.checkEveryReplica();
     }
 
@@ -49,16 +49,19 @@ class RandomFaultsTest {
 
     @Test
     void anAcknowledgementBeforeItsFsyncIsCaught() {
-        cutAllPowerOften(new Office(1, 3, Office.TINY));
+        // Only a cut that takes the last frame from both nodes that hold it can show this, which is about one in 25.
+        int cuts = 200;
+        cutAllPowerOften(new Office(1, 3, Office.TINY), cuts);
 
         Office planted = new Office(1, 3, Office.TINY);
         planted.nodes.forEach(node -> planted.cluster.disk(node).acknowledgeBeforeSyncing());
-        assertThatThrownBy(() -> cutAllPowerOften(planted)).hasMessageContaining("An acknowledged write is missing");
+        assertThatThrownBy(() -> cutAllPowerOften(planted, cuts))
+                .hasMessageContaining("An acknowledged write is missing");
     }
 
-    private static void cutAllPowerOften(Office office) {
+    private static void cutAllPowerOften(Office office, int cuts) {
         RandomGenerator random = office.simulation.newRandom();
-        for (int cut = 0; cut < 20; cut++) {
+        for (int cut = 0; cut < cuts; cut++) {
             office.awaitLeader(0);
             office.run(random.nextDouble());
             office.nodes.forEach(node -> office.cluster.losePowerAtChange(node, random.nextInt(1, 4)));

@@ -1,0 +1,66 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.OptionalLong;
+import larkspur.storage.FileDisk;
+import larkspur.storage.SpareSegments;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskRoomTest {
+    private static final int MIB = 1 << 20;
+    private static final OptionalLong LIMIT = OptionalLong.of(64 * MIB);
+
+    @TempDir
+    private Path root;
+
+    private static void fill(Path folder, int mib) throws IOException {
+        Files.write(Files.createDirectories(folder).resolve("file"), new byte[mib * MIB]);
+    }
+
+    @Test
+    void guardsAFolderThatDidNotExistAtTheStart() throws IOException {
+        Path folder = root.resolve("not/yet");
+        DiskRoom room = new DiskRoom(folder, LIMIT);
+        assertThat(room.isFilling()).isFalse();
+        fill(folder.resolve("stores"), 50);
+        room.measure();
+        assertThat(room.isShort()).isTrue();
+    }
+
+    @Test
+    void keepsRoomForMergingTheLargestStore() throws IOException {
+        fill(root.resolve("stores"), 30);
+        DiskRoom room = new DiskRoom(root, LIMIT);
+        room.measure();
+        assertThat(room.isShort()).isFalse();
+        room.reserve(() -> 30 * MIB);
+        assertThat(room.isShort()).isTrue();
+    }
+
+    @Test
+    void countsALogThatIsKeptElsewhere() throws IOException {
+        fill(root.resolve("other-disk"), 50);
+        Path folder = Files.createDirectory(root.resolve("node"));
+        Files.createSymbolicLink(folder.resolve("log"), root.resolve("other-disk"));
+        DiskRoom room = new DiskRoom(folder, LIMIT);
+        room.measure();
+        assertThat(room.isShort()).isTrue();
+    }
+
+    @Test
+    void aStartWithoutAWarmUpDeletesTheSparesOfALargerLog() throws Exception {
+        try (FileDisk disk = new FileDisk(root)) {
+            SpareSegments.prepare(disk, 8 * MIB, 7, () -> true);
+        }
+        fill(root.resolve("log-spares"), 50);
+        DiskRoom room = new DiskRoom(root, LIMIT);
+        WarmUp.run(root, room, Duration.ZERO);
+        assertThat(room.isFilling()).isFalse();
+    }
+}

@@ -1,0 +1,74 @@
+package larkspur.replication;
+
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import larkspur.storage.Corruption;
+import larkspur.storage.Database;
+import larkspur.storage.Rows;
+
+/** Looks after the files of a node's replicas: it scrubs them one after another, and retries the merges that were put off. */
+final class Upkeep {
+    /** A pulse's share of 2 MiB a second, which reads 170 GiB a day. */
+    private static final int SCRUB_BYTES = (2 << 20) / Pulse.PER_SECOND;
+
+    /** A node that has just started has more pressing work. */
+    private static final int FIRST_PASS_PULSES = 60 * Pulse.PER_SECOND;
+
+    private static final int LEAST_PULSES_BETWEEN_PASSES = 600 * Pulse.PER_SECOND;
+    private static final int RETRY_PULSES = 10 * Pulse.PER_SECOND;
+
+    private record Step(boolean last, Optional<Corruption> damage) {}
+
+    private final Host host;
+    private final Queue<Replica> unscrubbed = new ArrayDeque<>();
+    private long nextPassAt = FIRST_PASS_PULSES;
+    private boolean reading;
+
+    Upkeep(Host host) {
+        this.host = host;
+    }
+
+    void onPulse(Collection<Replica> replicas) {
+        if (host.pulse.now() % RETRY_PULSES == 0) {
+            replicas.stream()
+                    .map(Replica::rows)
+                    .filter(Objects::nonNull)
+                    .forEach(rows -> rows.database().retryMerges());
+        }
+        if (unscrubbed.isEmpty() && host.pulse.now() >= nextPassAt) {
+            nextPassAt = host.pulse.now() + LEAST_PULSES_BETWEEN_PASSES;
+            unscrubbed.addAll(replicas);
+        }
+        if (!reading && !unscrubbed.isEmpty() && !host.pulse.isStrained()) {
+            scrub(unscrubbed.element());
+        }
+    }
+
+    private void scrub(Replica replica) {
+        Rows rows = replica.rows();
+        if (rows == null) {
+            unscrubbed.remove();
+            return;
+        }
+        reading = true;
+        long lineage = replica.lineage();
+        host.rowsWorker.call(() -> step(rows.database()), step -> {
+            reading = false;
+            step.damage.ifPresent(damage -> replica.loseRows(damage, lineage));
+            if (step.last) {
+                unscrubbed.remove();
+            }
+        });
+    }
+
+    private static Step step(Database database) {
+        try {
+            return new Step(database.scrub(SCRUB_BYTES), Optional.empty());
+        } catch (Corruption damage) {
+            return new Step(true, Optional.of(damage));
+        }
+    }
+}

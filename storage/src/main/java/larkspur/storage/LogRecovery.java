@@ -1,0 +1,98 @@
+package larkspur.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import larkspur.platform.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the shared log at a start. It passes over damage and goes on with the frames after it, since those say how far each group
+ * had got, and may be the last copy of its latest entries.
+ */
+final class LogRecovery {
+    final List<Segment> segments = new ArrayList<>();
+
+    /** The first that was found. */
+    @Nullable
+    Corruption damage;
+
+    /** The last segment that a frame has said the log goes on in. It is whole, and must stay even if it is empty. */
+    long promisedNumber;
+
+    private final Disk disk;
+    private final Function<String, GroupLog> groups;
+
+    /** What the last frame so far says of the segment after its own, or 0. */
+    private int promisedBytes;
+
+    LogRecovery(Disk disk, Function<String, GroupLog> groups) {
+        this.disk = disk;
+        this.groups = groups;
+    }
+
+    void run() {
+        Segment.numbers(disk).forEach(this::recover);
+        if (promisedBytes > 0) {
+            found(lacks(segments.getLast().number() + 1));
+        }
+    }
+
+    private void recover(long number) {
+        Segment previous = segments.isEmpty() ? null : segments.getLast();
+        if (previous != null && previous.number() != number - 1) {
+            found(lacks(number - 1));
+        }
+        Segment segment = new Segment(disk, number);
+        segments.add(segment);
+        requireSize(segment, promisedBytes);
+        if (promisedBytes > 0 && segment.sizeBytes() >= promisedBytes) {
+            promisedNumber = number;
+        }
+        promisedBytes = 0;
+        segment.recover(body -> read(body, segment, previous), this::found);
+    }
+
+    private void read(ByteBuffer body, Segment segment, @Nullable Segment previous) {
+        int version = Versions.requireUpTo("log", body.get(), SharedLog.VERSION);
+        if (segment.end() == 0) {
+            // This tells a bad last frame of the segment before from a torn one, and that segment from a backup's.
+            int statedEnd = body.getInt();
+            int statedFingerprint = version == 1 ? 0 : body.getInt();
+            requireSize(segment, version == 1 ? 0 : body.getInt());
+            if (previous != null
+                    && (statedEnd != previous.end() || (version > 1 && statedFingerprint != previous.fingerprint()))) {
+                found(previous.damagedAt(previous.end()));
+            }
+        }
+        promisedBytes = 0;
+        while (body.hasRemaining()) {
+            byte[] name = new byte[Byte.toUnsignedInt(body.get())];
+            body.get(name);
+            if (name.length == 0) {
+                promisedBytes = body.getInt();
+            } else if (!groups.apply(new String(name, UTF_8)).recover(body, segment, version)) {
+                found(segment.damagedAt(body.position()));
+            }
+        }
+    }
+
+    private void requireSize(Segment segment, int leastBytes) {
+        if (segment.sizeBytes() < leastBytes) {
+            found(new Corruption("The log's file " + Segment.path(segment.number()) + " has been cut short"));
+        }
+    }
+
+    private static Corruption lacks(long number) {
+        return new Corruption("The log lacks " + Segment.path(number));
+    }
+
+    private void found(Corruption next) {
+        if (damage == null) {
+            damage = next;
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package larkspur.storage;
+
+import java.util.Comparator;
+import java.util.Optional;
+
+/** A slow walk through one database's files. Followers read no rows, so without it damage would gather unseen on every copy. */
+final class Scrub {
+    private final FileSet files;
+
+    /** Files are taken in the order of their names, so that a merge in between makes it skip none. */
+    private String name = "";
+
+    private long offset;
+
+    Scrub(FileSet files) {
+        this.files = files;
+    }
+
+    /** See {@link Database#scrub}. */
+    boolean step(int bytes) {
+        if (verifyNext(bytes)) {
+            return false;
+        }
+        name = "";
+        offset = 0;
+        files.verifyManifest();
+        return true;
+    }
+
+    private boolean verifyNext(int bytes) {
+        var all = files.acquire();
+        try {
+            Optional<SortedFile> next = all.stream()
+                    .filter(file -> file.name.equals(name) ? offset < file.sizeBytes : file.name.compareTo(name) > 0)
+                    .min(Comparator.comparing(file -> file.name));
+            next.ifPresent(file -> {
+                long from = file.name.equals(name) ? offset : 0;
+                name = file.name;
+                offset = from + bytes;
+                file.verify(from, offset);
+            });
+            return next.isPresent();
+        } finally {
+            files.release();
+        }
+    }
+}

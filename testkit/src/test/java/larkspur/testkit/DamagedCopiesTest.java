@@ -1,0 +1,168 @@
+package larkspur.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import larkspur.storage.Corruption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage on more than one disk of a group. The group may stop, but it never goes on without what it acknowledged. */
+class DamagedCopiesTest {
+    private static final String ROWS = "stores/test-0/rows";
+
+    private final Office office = running(3);
+
+    /** Long enough that the log no longer reaches back to the first entry. */
+    private static Office running(int size) {
+        Office started = new Office(1, size, Office.TINY);
+        started.awaitLeader(0);
+        started.run(30);
+        return started;
+    }
+
+    private static String oldest(SimulatedDisk disk, String folder) {
+        return folder + "/" + disk.list(folder).getFirst();
+    }
+
+    private void spoilRows(int node) {
+        office.cluster.disk(node).flipBit(oldest(office.cluster.disk(node), ROWS), 20);
+    }
+
+    private void restartAll() {
+        office.nodes.forEach(office.cluster::kill);
+        office.nodes.forEach(office.cluster::start);
+    }
+
+    private void assertOnlyTheDamagedStoreStops() {
+        office.run(1);
+        int answers = office.histories.getFirst().answers();
+        office.run(20);
+        assertThat(office.histories.getFirst().answers()).isEqualTo(answers);
+        office.awaitAnswer(office.histories.getLast());
+        for (int node : office.nodes) {
+            assertThat(office.status(node).getFirst().ready()).isFalse();
+        }
+    }
+
+    @Test
+    void aGroupWithNoSoundRowsStopsKeepsThemAndGoesOnOnceOneCopyIsMended() {
+        office.nodes.forEach(this::spoilRows);
+        for (int start = 0; start < 2; start++) {
+            restartAll();
+            assertOnlyTheDamagedStoreStops();
+            assertThat(office.nodes)
+                    .allMatch(node -> office.status(node).getFirst().damaged());
+        }
+        office.cluster.kill(2);
+        spoilRows(2);
+        office.cluster.start(2);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void rowsThatAreMissingOnEveryNodeStopTheGroup() {
+        office.nodes.forEach(node -> office.cluster.disk(node).delete("stores/test-0"));
+        restartAll();
+        assertOnlyTheDamagedStoreStops();
+    }
+
+    @Test
+    void anEmptyDiskDoesNotOutvoteTheLastCopyBecauseThatIsDamaged() {
+        spoilRows(2);
+        office.cluster.disk(0).wipe();
+        office.cluster.disk(1).wipe();
+        restartAll();
+        office.run(20);
+        assertThat(office.nodes)
+                .noneMatch(node -> office.status(node).getFirst().ready());
+        office.cluster.kill(2);
+        spoilRows(2);
+        office.cluster.start(2);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void theOnlySoundRowsGetTheLatestEntriesFromDamagedReplicas() {
+        office.simulation.network().isolate(2);
+        office.run(0.5);
+        spoilRows(0);
+        spoilRows(1);
+        restartAll();
+        office.simulation.network().heal();
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void aReadErrorThatPassesCostsNothing() {
+        office.nodes.stream().map(office.cluster::disk).forEach(disk -> disk.makeUnreadable(oldest(disk, ROWS), 20));
+        restartAll();
+        assertOnlyTheDamagedStoreStops();
+        office.nodes.forEach(node -> office.cluster.disk(node).makeAllReadable());
+        restartAll();
+        office.checkEveryReplica();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log", ROWS})
+    void anUnreadableSectorIsMadeGoodByThePeers(String folder) {
+        office.cluster.kill(0);
+        office.cluster.disk(0).makeUnreadable(oldest(office.cluster.disk(0), folder), 20);
+        office.cluster.start(0);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void aBadFrameInEveryLogLosesNothingThatFollowsIt() {
+        office.nodes.stream().map(office.cluster::disk).forEach(disk -> disk.flipBit(oldest(disk, "log"), 20));
+        restartAll();
+        office.checkEveryReplica();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void damageThatNobodyReadsIsFoundAndMendedWithoutARestart(int node) {
+        spoilRows(node);
+        office.run(45);
+        SimulatedDisk disk = office.cluster.disk(node);
+        new MemoryEngine(disk).verify(ROWS, () -> {});
+        assertThat(disk.list("stores/test-0")).doesNotContain("damaged");
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void aSourceThatFindsItsSnapshotDamagedGivesWayToTheSoundCopy() {
+        spoilRows(0);
+        office.cluster.kill(1);
+        spoilRows(1);
+        office.cluster.start(1);
+        office.run(20);
+        office.checkEveryReplica();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0.5, 30})
+    void aLoneReplicaRefusesToStartWithoutItsLastSegmentUntilThatIsPutBack(double seconds) {
+        Office lone = new Office(1, 1, Office.TINY);
+        lone.run(seconds);
+        lone.cluster.kill(0);
+        SimulatedDisk disk = lone.cluster.disk(0);
+        // A real store has a manifest before its first checkpoint.
+        disk.open(ROWS + "/CURRENT").close();
+        // This start deletes the spare, which has a later name than the last segment in use.
+        lone.cluster.start(0);
+        lone.cluster.kill(0);
+        SimulatedDisk backup = disk.backUp();
+        disk.delete("log/" + disk.list("log").getLast());
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> lone.cluster.start(0))
+                    .isInstanceOf(Corruption.class)
+                    .hasMessageContaining("no peer has a copy");
+            lone.cluster.kill(0);
+        }
+        disk.overlay(backup);
+        lone.cluster.start(0);
+        lone.checkEveryReplica();
+    }
+}
