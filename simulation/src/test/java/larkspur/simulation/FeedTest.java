@@ -44,10 +44,12 @@ class FeedTest {
             topic.failingShare = 1;
             assertThat(shop.sell(5)).allMatch(placing -> placing.getHttpStatus() == 202);
             shop.awaitRest();
+            // A shopper who gives up at once may leave no order.
+            long accepted = shop.backlog("accepted");
             restartInTurn(shop);
 
             JsonNode status = shop.get("/v1/cluster");
-            assertThat(status.at("/feed/events").asLong()).isEqualTo(5 * 5 * Shop.ORDERS_A_SECOND);
+            assertThat(status.at("/feed/events").asLong()).isEqualTo(5 * accepted);
             assertThat(status.at("/feed/lag_ms").asLong()).isGreaterThan(20_000);
             assertThat(status.findValuesAsString("feed_trouble")).containsOnly("the broker is away");
 
@@ -116,8 +118,14 @@ class FeedTest {
 
     /** Returns every order, as it has ended. */
     private static List<SeenOrder> drain(Shop shop) {
+        // This makes the orders of shoppers who gave up at once.
+        repeatPlacings(shop);
         shop.awaitRest();
         shop.await("/v1/cluster", status -> status.at("/feed/events").asLong() == 0);
+        return repeatPlacings(shop);
+    }
+
+    private static List<SeenOrder> repeatPlacings(Shop shop) {
         return List.copyOf(shop.world.clients.history()).stream()
                 .filter(Exchange::hasPlace)
                 .map(placing -> shop.ask(Exchange.newBuilder()

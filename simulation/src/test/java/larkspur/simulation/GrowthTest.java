@@ -56,12 +56,15 @@ class GrowthTest {
             Exchange oldest = start(shop);
             Map<Character, Integer> early = rowsAtRest(shop);
             for (int burst = 0; burst < 4; burst++) {
+                long before = shop.backlog("accepted");
                 Exchange recent = shop.sell(BURST_SECONDS).getLast();
                 // Until a second before the burst's first key may expire, and then its last.
                 shop.idle(ARCHIVE_AFTER_SECONDS + WINDOW_SECONDS - BURST_SECONDS - 1);
                 Map<Character, Integer> rows = shop.world.fleet.leaders().rows();
                 assertThat(rows).doesNotContainKeys(ORDERS, KEYS);
-                assertThat(rows.get(ARCHIVED_ORDERS_KEYS)).isBetween(KEYS_A_BURST, 2 * KEYS_A_BURST);
+                // A shopper who gives up at once may leave no order.
+                int placed = (int) (shop.backlog("accepted") - before);
+                assertThat(rows.get(ARCHIVED_ORDERS_KEYS)).isBetween(placed, 2 * KEYS_A_BURST);
                 shop.idle(BURST_SECONDS);
                 assertSameOrder(shop, recent);
             }

@@ -121,7 +121,7 @@ class LargeSnapshotTest {
 
     private void assertNothingIsFetchedTwice(Office office, Runnable mend) {
         long half = chunkBytes;
-        office.run(LONG.toSeconds());
+        office.simulation.runFor(LONG);
         mend.run();
         office.awaitReady(2);
         assertThat(chunkBytes).isLessThan(rowBytes(office) + half / 2);
