@@ -20,7 +20,7 @@ class ArchiveIT {
 
     @Test
     void itNeedsNoTemporaryFolder() throws Exception {
-        String options = "-XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + dir.resolve("missing");
+        String options = "-XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + Files.createFile(dir.resolve("no-folder"));
         try (var cluster = up(Map.of("LARKSPUR_JAVA_OPTS", options))) {
             JsonNode order = archiveAnOrder(cluster);
 

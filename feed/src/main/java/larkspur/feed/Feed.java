@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.v1.FeedEvent;
@@ -30,36 +31,41 @@ import org.slf4j.LoggerFactory;
 public final class Feed {
     private static final Logger LOG = LoggerFactory.getLogger(Feed.class);
 
-    /** All shards are read on one beat, so that their events share requests to the brokers. */
+    /** All shards are read on one beat, so that their events share requests to the brokers. No read waits, since shoppers can take every place for that. */
     private static final Duration BEAT = Duration.ofMillis(500);
 
-    private static final Duration LONGEST_WAIT = Duration.ofSeconds(10);
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
     /** Several times what a core's orders make, and yet a backlog that leaves at this rate doesn't crowd them out. */
     private static final int CATCH_UP_EVENTS_PER_SECOND = 40_000;
 
-    /** What a node is told. It has a sink if, and only if, it turns the feed on. */
-    public record Setup(FeedMode mode, Optional<Sink> sink) {
-        public static final Setup NONE = new Setup(FeedMode.AS_IT_IS, Optional.empty());
-        public static final Setup OFF = new Setup(FeedMode.OFF, Optional.empty());
+    /** What a node is told. It has a sink and a topic if, and only if, it turns the feed on. */
+    public record Setup(FeedMode mode, Optional<Sink> sink, String topic) {
+        public static final Setup NONE = new Setup(FeedMode.AS_IT_IS, Optional.empty(), "");
+        public static final Setup OFF = new Setup(FeedMode.OFF, Optional.empty(), "");
 
-        public static Setup to(Sink sink) {
-            return new Setup(FeedMode.ON, Optional.of(sink));
+        public static Setup to(Sink sink, String topic) {
+            return new Setup(FeedMode.ON, Optional.of(sink), topic);
         }
     }
 
     private final Loop loop;
     private final Outboxes outboxes;
     private final boolean hasSink;
+    private final IntFunction<Optional<String>> rivalTopic;
     private final Map<Integer, Lane> lanes = new HashMap<>();
     /** Why each shard's last send failed. */
     private final SortedMap<Integer, String> troubles = new TreeMap<>();
 
     private int shardsLed;
 
-    /** Sets to work. Without a sink it does nothing. */
-    public Feed(Loop loop, Outboxes outboxes, Optional<Sink> sink) {
+    /**
+     * Sets to work. Without a sink it does nothing.
+     *
+     * @param rivalTopic one that another node of a shard sends to, if it is not this node's
+     */
+    public Feed(Loop loop, Outboxes outboxes, Optional<Sink> sink, IntFunction<Optional<String>> rivalTopic) {
+        this.rivalTopic = rivalTopic;
         this.loop = loop;
         this.outboxes = outboxes;
         this.hasSink = sink.isPresent();
@@ -122,7 +128,6 @@ public final class Feed {
             outboxes.read(
                     shard,
                     ReadFeed.newBuilder().setSentThrough(sentThrough).build(),
-                    LONGEST_WAIT,
                     answer -> answer.ifPresentOrElse(page -> proceed(page, rounds(page.getEventsList())), this::rest));
         }
 
@@ -143,6 +148,13 @@ public final class Feed {
         private void send(List<FeedEvent> events, Runnable then) {
             if (!outboxes.leads(shard)) {
                 rest();
+                return;
+            }
+            Optional<String> rival = rivalTopic.apply(shard);
+            if (rival.isPresent()) {
+                complain(
+                        "its --feed-topic is not '" + rival.get() + "', which another node of shard " + shard + " has");
+                loop.schedule(AFTER_FAILURE, () -> send(events, then));
                 return;
             }
             sink.send(

@@ -13,7 +13,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,8 @@ public final class KafkaSink implements Sink {
     private final Map<String, Object> settings;
     private final String topic;
     private @Nullable Producer<String, byte[]> producer;
+    /** Why the producer last refused to connect to an address. Its own failure would only say that it timed out. */
+    private volatile @Nullable String refusal;
 
     /** Connects at the first send, so a node starts whether or not a broker can be found. */
     public KafkaSink(Map<String, Object> settings, String topic) {
@@ -97,7 +98,8 @@ public final class KafkaSink implements Sink {
         private void send(int place) {
             try {
                 if (producer == null) {
-                    producer = new KafkaProducer<>(settings);
+                    refusal = null;
+                    producer = CheckedProducer.open(settings, why -> refusal = why);
                 }
                 used = producer;
                 var _ = used.send(record(events.get(place)), (_, failure) -> end(place, failure));
@@ -123,7 +125,7 @@ public final class KafkaSink implements Sink {
                 then.accept(Outcome.SENT);
             } else {
                 thread.execute(() -> retire(used));
-                then.accept(new Outcome(List.copyOf(unsent), describe(cause)));
+                then.accept(new Outcome(List.copyOf(unsent), describe(cause) + (refusal == null ? "" : " " + refusal)));
             }
         }
     }

@@ -1,6 +1,5 @@
 package larkspur.feed;
 
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.intake.v1.FeedPage;
@@ -14,5 +13,5 @@ public interface Outboxes {
     boolean leads(int shard);
 
     /** Calls back once, on the loop: with events that have committed, or with nothing if the shard did not answer. */
-    void read(int shard, ReadFeed request, Duration wait, Consumer<Optional<FeedPage>> then);
+    void read(int shard, ReadFeed request, Consumer<Optional<FeedPage>> then);
 }

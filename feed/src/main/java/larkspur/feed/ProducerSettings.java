@@ -7,6 +7,8 @@ import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.config.SaslConfigs;
+import org.apache.kafka.common.security.JaasContext;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -53,7 +55,12 @@ public final class ProducerSettings {
             // The producer would only log a mistyped name, and then perhaps speak in plain text.
             if (!ProducerConfig.configNames().contains(name)
                     && !name.startsWith(AbstractConfig.CONFIG_PROVIDERS_CONFIG)) {
-                throw new IllegalArgumentException("'" + name + "' is not a setting of Kafka's producer");
+                // What follows a line that lacks its backslash is read as a name, and may be part of a password or a
+                // key.
+                throw new IllegalArgumentException(
+                        name.matches("[a-z]+(\\.[a-z0-9]+)+")
+                                ? "'" + name + "' is not a setting of Kafka's producer"
+                                : "a line names no setting of Kafka's producer. A value goes on to the next line only after a backslash");
             }
             if (FORBIDDEN.contains(name) || !FIXED.getOrDefault(name, value).equals(value)) {
                 throw new IllegalArgumentException("'" + name + "' can't be changed: the feed's promises rest on it");
@@ -66,10 +73,24 @@ public final class ProducerSettings {
         settings.putAll(FIXED);
         settings.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, brokers);
         try {
-            var _ = new ProducerConfig(settings);
+            requireReadableLogin(new ProducerConfig(settings));
         } catch (KafkaException e) {
             throw new IllegalArgumentException(e.getMessage(), e);
         }
         return Map.copyOf(settings);
+    }
+
+    /** Kafka's own complaint quotes the word at which it stopped, which may be part of the password. */
+    private static void requireReadableLogin(ProducerConfig config) {
+        if (config.getPassword(SaslConfigs.SASL_JAAS_CONFIG) == null) {
+            return;
+        }
+        try {
+            var _ = JaasContext.loadClientContext(config.values());
+        } catch (IllegalArgumentException | KafkaException _) {
+            throw new IllegalArgumentException(
+                    "'sasl.jaas.config' must be like: MODULE required username=\"NAME\" password=\"PASSWORD\";"
+                            + " A quote inside a value needs two backslashes before it");
+        }
     }
 }

@@ -60,7 +60,8 @@ final class FeedOptions {
                 "--feed-topic must be up to 249 letters, digits or ._-, not '%s'",
                 topic);
         try {
-            return Feed.Setup.to(new KafkaSink(ProducerSettings.of(String.join(",", addresses), properties()), topic));
+            return Feed.Setup.to(
+                    new KafkaSink(ProducerSettings.of(String.join(",", addresses), properties()), topic), topic);
         } catch (IOException e) {
             throw new IllegalArgumentException("--feed-properties can't be read as UTF-8 text: " + e, e);
         } catch (IllegalArgumentException e) {

@@ -38,23 +38,19 @@ record IntakesView(
 
     @Override
     public void ask(int shard, Chore.Builder chore, Consumer<Optional<Reply>> then) {
-        ask(shard, Request.newBuilder().setChore(chore), Duration.ZERO, then);
+        ask(shard, Request.newBuilder().setChore(chore), then);
     }
 
     @Override
-    public void read(int shard, ReadFeed request, Duration wait, Consumer<Optional<FeedPage>> then) {
-        ask(
-                shard,
-                Request.newBuilder().setReadFeed(request),
-                wait,
-                reply -> then.accept(reply.map(Reply::getFeedPage)));
+    public void read(int shard, ReadFeed request, Consumer<Optional<FeedPage>> then) {
+        ask(shard, Request.newBuilder().setReadFeed(request), reply -> then.accept(reply.map(Reply::getFeedPage)));
     }
 
-    private void ask(int shard, Request.Builder request, Duration wait, Consumer<Optional<Reply>> then) {
+    private void ask(int shard, Request.Builder request, Consumer<Optional<Reply>> then) {
         intake.ask(
                 shard,
                 request.build(),
-                wait,
+                Duration.ZERO,
                 reply -> then.accept(Optional.of(reply)),
                 _ -> then.accept(Optional.empty()));
     }

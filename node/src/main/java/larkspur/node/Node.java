@@ -82,6 +82,7 @@ public record Node(
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
                 world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
+        FeedAgreement feedAgreement = new FeedAgreement(world, placement, feedSetup);
         Borrower borrower = new Borrower(world.loop(), settings.shards());
         Intake intake = new Intake(
                 settings.backlogLimit(),
@@ -89,7 +90,7 @@ public record Node(
                 settings.keyWindow(),
                 disks::isShort,
                 borrower::relieve,
-                feedSetup.mode());
+                feedAgreement::modeOf);
         LedgerSource paymentLedger = new LedgerSource(paymentProvider, paymentGate);
         List<Participant> participants = List.of(
                 Participant.of(intake).consulting(paymentLedger, new LedgerSource(warehouse, warehouseGate)),
@@ -112,7 +113,7 @@ public record Node(
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
-        Feed feed = new Feed(world.loop(), intakes, feedSetup.sink());
+        Feed feed = new Feed(world.loop(), intakes, feedSetup.sink(), feedAgreement::rivalTopic);
         Reports reports =
                 new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate), feed::trouble);
         Cluster cluster = new ClusterView(

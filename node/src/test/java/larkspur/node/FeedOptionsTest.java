@@ -2,6 +2,7 @@ package larkspur.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.util.Throwables.getStackTrace;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,11 +13,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** Nothing is sent. */
 class FeedOptionsTest {
     private static final String BROKERS = "--feed=127.0.0.1:1";
+    private static final String LOGIN =
+            "sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username=\"shop\" ";
 
     @Test
     void onlyTheWordOffTurnsItOff() {
@@ -55,6 +59,29 @@ class FeedOptionsTest {
                 .hasMessageStartingWith("--feed-properties: ")
                 .hasMessageContaining(advice)
                 .hasMessageNotContaining("hunter2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LOGIN + "password=\"my\"Secret99\";",
+                LOGIN + "password=my Secret99;",
+                LOGIN + "password=\"my\nSecret99\";",
+                "ssl.keystore.key=-----BEGIN PRIVATE KEY-----\nSecret99\n"
+            })
+    void refusesABrokenSecretWithoutQuotingIt(String lines, @TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("kafka.properties"), lines);
+
+        assertThatThrownBy(() -> setup(BROKERS, "--feed-properties=" + file))
+                .hasMessageContaining("backslash")
+                .satisfies(refusal -> assertThat(getStackTrace(refusal)).doesNotContain("Secret99"));
+    }
+
+    @Test
+    void takesAPasswordWithAnEscapedQuote(@TempDir Path dir) throws IOException {
+        Path file = Files.writeString(dir.resolve("kafka.properties"), LOGIN + "password=\"my\\\\\"Secret99\";");
+
+        assertThat(setup(BROKERS, "--feed-properties=" + file).mode()).isEqualTo(FeedMode.ON);
     }
 
     private static Feed.Setup setup(String... arguments) {

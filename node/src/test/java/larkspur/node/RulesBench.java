@@ -70,7 +70,7 @@ final class RulesBench {
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
-        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk, _ -> {}, FeedMode.AS_IT_IS);
+        intakeRules = new Intake(backlogLimit, 1, KEY_WINDOW, _ -> shortOfDisk, _ -> {}, _ -> FeedMode.AS_IT_IS);
         intake = new Place(intakeRules);
         places = List.of(intake, payment, stock, shipping);
     }

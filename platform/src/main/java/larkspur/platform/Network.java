@@ -21,7 +21,8 @@ public interface Network {
         SHORT_OF_DISK(4),
         DIRECTORY(5),
         DISK_FILLING(6),
-        PROVIDER_REGIONS(7);
+        PROVIDER_REGIONS(7),
+        FEED(9);
 
         public final int number;
 

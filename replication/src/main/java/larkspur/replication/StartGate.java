@@ -72,7 +72,9 @@ final class StartGate {
 
     private boolean open;
     private boolean pastFloor;
-    private int openedInTerm;
+    /** The leaders of this term and of later ones have been at work while this process was. */
+    private int firstLiveTerm = Integer.MAX_VALUE;
+
     private boolean stayedUp;
 
     /**
@@ -230,7 +232,8 @@ final class StartGate {
         open = true;
         witnesses = List.copyOf(required());
         int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
-        openedInTerm = Math.max(term, floor().term());
+        int openedInTerm = Math.max(term, floor().term());
+        firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
         log.vote(openedInTerm, group.self());
         return true;
     }
@@ -249,7 +252,7 @@ final class StartGate {
 
     /**
      * Whether this replica can vouch for the group's log: it has caught up with a peer that could, or it has applied a write of a
-     * leader that was elected since it started. That leader's first write recorded the cold start, if there was one.
+     * leader that it has heard from or that was elected since it started. That leader's first write recorded the cold start, if there was one.
      */
     boolean hasStayedUp() {
         return isPastFloor() && stayedUp;
@@ -257,7 +260,7 @@ final class StartGate {
 
     /** Takes each applied entry that a leader's store wrote. */
     void appliedWrite(Position entry) {
-        stayedUp |= open && entry.term() > openedInTerm;
+        stayedUp |= open && entry.term() >= firstLiveTerm;
     }
 
     /** The peers that have not answered, or else those whose logs it must reach. */
@@ -279,6 +282,11 @@ final class StartGate {
             return false;
         }
         learnEpochs(message.getEpochsList());
+        if (message.hasAppend()) {
+            // Its peers may have elected this leader before this gate opened. No process leads a term from before its
+            // own start.
+            firstLiveTerm = Math.min(firstLiveTerm, message.getTerm());
+        }
         return !message.hasVoteRequest()
                 || isPastFloor()
                 || Positions.read(message.getVoteRequest().getLast()).reaches(floor());

@@ -111,7 +111,15 @@ public final class Saga {
     private void receive(int from, StoreId id, SagaMessage message) {
         ServiceRuntime runtime = runtimeOf(id);
         Requests<?, ?> requests = requestsByService.get(id.service());
-        if (message.hasDelivery()) {
+        if (message.getDelivery().hasPassTo()) {
+            SagaMessage.Builder passed = message.toBuilder();
+            passed.getDeliveryBuilder().setPassedFrom(from);
+            router.send(message.getDelivery().getPassTo(), id, passed);
+        } else if (message.getReceipt().hasPassTo()) {
+            SagaMessage.Builder passed = message.toBuilder();
+            passed.getReceiptBuilder().clearPassTo();
+            router.send(message.getReceipt().getPassTo(), id, passed);
+        } else if (message.hasDelivery()) {
             if (runtime == null) {
                 Inbox.turnDown(router, from, id, message.getDelivery());
             } else {

@@ -7,13 +7,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import larkspur.feed.Feed;
+import larkspur.feed.Sink;
+import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Request;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Buckets;
+import larkspur.saga.routing.Requests;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The feed against a stand-in for Kafka. {@code -Dfeed.seeds=N} runs more storms. */
@@ -60,10 +68,11 @@ class FeedTest {
         });
     }
 
-    @Test
-    void aNodeWithoutTheOptionKeepsItsShardsEventsAndSaysSo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneNodeWithoutTheOptionOrWithOffKeepsItsShardsEventsAndSaysSo(boolean off) {
         withFeed((shop, topic) -> {
-            topic.setups.put(1, Feed.Setup.NONE);
+            topic.setups.put(1, off ? Feed.Setup.OFF : Feed.Setup.NONE);
             restartInTurn(shop);
             shop.sell(1);
             shop.awaitRest();
@@ -76,6 +85,62 @@ class FeedTest {
             topic.setups.clear();
             restartInTurn(shop);
             assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
+    void shoppersWhoTakeEveryPlaceForAWaitHoldUpNoEvent() {
+        withFeed((shop, topic) -> {
+            shop.sell(1);
+            List<SeenOrder> followed = drain(shop);
+            List<Requests.Failure> refusals = new ArrayList<>();
+            // In rounds, so that they also take the place of any other wait that ends.
+            for (int round = 0; round < 12; round++) {
+                for (int wait = 0; wait < Requests.MOST_WAITING / 10; wait++) {
+                    follow(shop, followed.get(wait % followed.size()), refusals::add);
+                }
+                shop.place(3);
+            }
+            assertThat(refusals)
+                    .hasSizeGreaterThanOrEqualTo(Requests.MOST_WAITING / 5)
+                    .hasSizeLessThan(Requests.MOST_WAITING / 4);
+            shop.place(30);
+            shop.idle(5);
+
+            assertThat(shop.get("/v1/cluster").at("/feed/events").asLong()).isZero();
+        });
+    }
+
+    @Test
+    void noEventLeavesWhileOneNodeHasAnotherTopic() {
+        withFeed((shop, topic) -> {
+            topic.setups.put(1, Feed.Setup.to((_, then) -> then.accept(Sink.Outcome.SENT), "mistyped"));
+            restartInTurn(shop);
+            shop.sell(1);
+            shop.awaitRest();
+            shop.idle(2);
+            assertThat(shop.get("/v1/cluster").at("/nodes/1/feed_trouble").asString())
+                    .contains("--feed-topic is not 'orders'");
+
+            topic.setups.clear();
+            restartInTurn(shop);
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An event that the topic refuses holds up its shard's feed",
+            withExceptions = AssertionError.class)
+    void anEventThatIsAlwaysRefusedHoldsUpNoOtherOrder() {
+        withFeed((shop, topic) -> {
+            SeenOrder large = shop.place(1).getFirst().getOrders(0);
+            topic.refusedOrder = large.getId();
+            shop.sell(2);
+            shop.awaitRest();
+            shop.idle(30);
+
+            assertThat(shop.get("/v1/cluster").at("/feed/events").asLong()).isLessThanOrEqualTo(5);
         });
     }
 
@@ -106,6 +171,17 @@ class FeedTest {
             assertThat(later).hasSize(Shop.ORDERS_A_SECOND);
             assertThat(topic.differences(later)).isEmpty();
         });
+    }
+
+    private static void follow(Shop shop, SeenOrder order, Consumer<Requests.Failure> onFailure) {
+        ReadOrder.Builder read = ReadOrder.newBuilder().setAfterVersion(order.getVersion());
+        read.getOrderBuilder().setCustomer(order.getCustomer()).setId(order.getId());
+        int shard = Buckets.shardOf(Buckets.of(order.getCustomer()), shop.world.plan.shards());
+        shop.world
+                .fleet
+                .node(0)
+                .requests()
+                .ask(shard, Request.newBuilder().setRead(read).build(), Duration.ofSeconds(60), _ -> {}, onFailure);
     }
 
     private static void withFeed(BiConsumer<Shop, Topic> script) {

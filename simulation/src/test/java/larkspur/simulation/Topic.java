@@ -26,6 +26,8 @@ final class Topic implements Plant {
     final Map<Integer, Feed.Setup> setups = new HashMap<>();
 
     double failingShare;
+    /** Its events are too large for the topic. */
+    String refusedOrder = "";
     /** A planted bug. */
     boolean lying;
 
@@ -46,7 +48,7 @@ final class Topic implements Plant {
 
     @Override
     public Feed.Setup feed(int node, Loop loop) {
-        return setups.getOrDefault(node, Feed.Setup.to((events, then) -> take(events, loop, then)));
+        return setups.getOrDefault(node, Feed.Setup.to((events, then) -> take(events, loop, then), "orders"));
     }
 
     int repeats() {
@@ -100,7 +102,9 @@ final class Topic implements Plant {
         Duration way = failingShare > 0 && dice.chance(0.1) ? dice.millis(100, 5000) : dice.millis(1, 30);
         List<FeedEvent> unsent = new ArrayList<>();
         for (FeedEvent event : events) {
-            if (dice.chance(failingShare)) {
+            if (new OrderRef(event.getOrder()).id().equals(refusedOrder)) {
+                unsent.add(event);
+            } else if (dice.chance(failingShare)) {
                 unsent.add(event);
                 if (failingShare < 1 && dice.chance(0.5)) {
                     outside.schedule(dice.millis(1, 10_000), () -> append(event));

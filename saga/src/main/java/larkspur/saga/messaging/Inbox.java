@@ -65,9 +65,10 @@ public final class Inbox {
                 delivery.getSenderNumber(),
                 batch.getSequence(),
                 batch.getEventsList().stream().map(this::open).toList());
-        Receipt.Builder receipt = Receipt.newBuilder().setMark(mark).setSubscriber(service.name());
+        SagaMessage.Builder answer = SagaMessage.newBuilder()
+                .setReceipt(receiptOf(store.id(), delivery).setMark(mark));
         StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
-        store.whenCommitted(() -> acknowledge(router, fromNode, origin, receipt));
+        store.whenCommitted(() -> router.send(fromNode, origin, answer));
     }
 
     /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */
@@ -113,7 +114,7 @@ public final class Inbox {
 
     public static void turnDown(LeaderRouter router, int fromNode, StoreId subscriber, Delivery delivery) {
         StoreId origin = new StoreId(delivery.getSender(), subscriber.shard());
-        acknowledge(router, fromNode, origin, Receipt.newBuilder().setSubscriber(subscriber.service()));
+        router.send(fromNode, origin, SagaMessage.newBuilder().setReceipt(receiptOf(subscriber, delivery)));
     }
 
     private void handle(Message given, int earlierFailures) {
@@ -204,7 +205,9 @@ public final class Inbox {
         return due.size() == RETRIES_AT_A_TIME || bytes[0] >= RETRY_BYTES_AT_A_TIME;
     }
 
-    private static void acknowledge(LeaderRouter router, int node, StoreId origin, Receipt.Builder receipt) {
-        router.send(node, origin, SagaMessage.newBuilder().setReceipt(receipt));
+    /** It goes back the way that the delivery came. */
+    private static Receipt.Builder receiptOf(StoreId subscriber, Delivery delivery) {
+        Receipt.Builder receipt = Receipt.newBuilder().setSubscriber(subscriber.service());
+        return delivery.hasPassedFrom() ? receipt.setPassTo(delivery.getPassedFrom()) : receipt;
     }
 }

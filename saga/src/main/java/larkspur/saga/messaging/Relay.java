@@ -24,6 +24,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A batch goes to another Raft group only once it has committed. A neighbour, which shares the sender's log, may have it at
  * once, and needs no receipt: its mark can't commit without the batch, nor the batch's deletion without the mark.
+ *
+ * <p>The link between two leaders can fail while both groups are sound, and neither then has a reason to step down. So after each
+ * silence the stream takes the next way: through one of the subscriber's followers, or directly again.
  */
 public final class Relay {
     private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
@@ -49,6 +52,9 @@ public final class Relay {
     private long mark;
 
     private @Nullable Leadership target;
+    /** The node that deliveries are sent to: the target, or a follower that passes them on. */
+    private int firstHop;
+
     private long progressMillis;
     private boolean turnedDown;
     private boolean broken;
@@ -111,6 +117,10 @@ public final class Relay {
     void upkeep() {
         if (turnedDown || (!unacknowledged.isEmpty() && hasGoneAstray())) {
             router.doubt(subscriber);
+            List<Integer> ways = router.replicasOf(subscriber);
+            if (!turnedDown) {
+                firstHop = ways.get((ways.indexOf(firstHop) + 1) % ways.size());
+            }
             cursor = settled();
             unacknowledged.clear();
             unacknowledgedBytes = 0;
@@ -181,10 +191,13 @@ public final class Relay {
         Leadership leader = target;
         if (leader == null || unacknowledged.isEmpty()) {
             leader = router.leadership(subscriber);
+            if (!leader.equals(target)) {
+                firstHop = leader.node();
+            }
             target = leader;
             progressMillis = store.elapsedMillis();
         }
-        Delivery delivery = Delivery.newBuilder()
+        Delivery.Builder addressed = Delivery.newBuilder()
                 .setSender(store.id().service())
                 .setPredecessor(
                         unacknowledged.isEmpty()
@@ -192,10 +205,10 @@ public final class Relay {
                                 : unacknowledged.getLast().sequence())
                 .setPredecessorAcknowledged(unacknowledged.isEmpty())
                 .setSenderNumber(store.number())
-                .setBatch(batch)
-                .build();
+                .setBatch(batch);
+        Delivery delivery = (firstHop == leader.node() ? addressed : addressed.setPassTo(leader.node())).build();
         unacknowledged.addLast(new Sent(cursor, delivery.getSerializedSize()));
         unacknowledgedBytes += delivery.getSerializedSize();
-        router.send(leader.node(), subscriber, SagaMessage.newBuilder().setDelivery(delivery));
+        router.send(firstHop, subscriber, SagaMessage.newBuilder().setDelivery(delivery));
     }
 }

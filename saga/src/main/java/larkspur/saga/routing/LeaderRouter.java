@@ -74,6 +74,10 @@ public final class LeaderRouter {
         return now - silentSinceNanos.getOrDefault(node, now);
     }
 
+    public List<Integer> replicasOf(StoreId store) {
+        return placement.nodesOf(placement.groupOf(store));
+    }
+
     public void sendToReplicas(StoreId store, SagaMessage.Builder content) {
         placement.nodesOf(placement.groupOf(store)).forEach(node -> send(node, store, content));
     }

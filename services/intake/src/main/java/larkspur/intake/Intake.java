@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -55,7 +56,7 @@ public final class Intake implements Answerer<Request, Reply> {
     private final BulkJobs jobs;
     private final Chores chores;
     private final Duration keyWindow;
-    private final FeedMode feed;
+    private final IntFunction<FeedMode> feed;
 
     /**
      * Makes the rules for every shard.
@@ -64,6 +65,7 @@ public final class Intake implements Answerer<Request, Reply> {
      * @param keyWindow how long after an order is archived its key is remembered, at least
      * @param shortOfDisk whether a shard must take no more orders
      * @param onShortage told several times a second of a shard that should borrow backlog allowance. It is only a hint
+     * @param feed what to do to a shard's feed
      */
     public Intake(
             long backlogLimit,
@@ -71,7 +73,7 @@ public final class Intake implements Answerer<Request, Reply> {
             Duration keyWindow,
             IntPredicate shortOfDisk,
             Consumer<Shortage> onShortage,
-            FeedMode feed) {
+            IntFunction<FeedMode> feed) {
         this.backlogs = new Backlogs(backlogLimit, shards);
         this.loans = new Loans(backlogs);
         this.onShortage = onShortage;
@@ -148,7 +150,7 @@ public final class Intake implements Answerer<Request, Reply> {
             return true;
         });
         store.attempt(tx -> {
-            FeedOutbox.turn(tx, feed);
+            FeedOutbox.turn(tx, feed.apply(tx.shard()));
             loans.shortage(tx).ifPresent(onShortage);
             return true;
         });

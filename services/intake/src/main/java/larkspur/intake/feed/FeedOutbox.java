@@ -64,9 +64,6 @@ public final class FeedOutbox {
             }
             Tables.FEED_BOUNDS.set(tx, bounds.toBuilder().setGone(gone).build());
         }
-        if (gone == bounds.getLast()) {
-            Tables.FEED_BOUNDS.awaitChange(tx, next -> next.getLast() > gone);
-        }
         FeedPage.Builder page = FeedPage.newBuilder();
         long last = gone;
         int bytes = 0;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
@@ -34,9 +35,9 @@ public final class Storefront {
 
     private final Backlogs backlogs;
     private final IntPredicate shortOfDisk;
-    private final FeedMode feed;
+    private final IntFunction<FeedMode> feed;
 
-    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, FeedMode feed) {
+    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, IntFunction<FeedMode> feed) {
         this.backlogs = backlogs;
         this.shortOfDisk = shortOfDisk;
         this.feed = feed;
@@ -70,8 +71,8 @@ public final class Storefront {
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
         ClientKeys.open(tx, key, ref.stamp());
-        StoredOrder order =
-                StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed));
+        StoredOrder order = StoredOrder.create(
+                tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed.apply(tx.shard())));
         Order view = order.show(request.getCustomer(), ref.id());
         order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
         return Reply.newBuilder().setOrder(view);

@@ -1,0 +1,126 @@
+package larkspur.feed;
+
+import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.KafkaClient;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
+import org.apache.kafka.clients.producer.internals.ProducerMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.serialization.Serializer;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Makes a producer that connects only to what a {@link BrokerProbe} takes for a broker. Kafka's own allocates whatever the first four
+ * bytes of an answer say, which for "HTTP" is most of a node's heap, and no setting limits that (KAFKA-4090). Only a constructor that is
+ * not public takes another network client.
+ */
+final class CheckedProducer {
+    private CheckedProducer() {}
+
+    /** {@code onRefusal} is told, on the producer's thread, why an address was not connected to. */
+    static Producer<String, byte[]> open(Map<String, Object> settings, Consumer<String> onRefusal) {
+        ProducerConfig config = new ProducerConfig(settings);
+        LogContext log = new LogContext();
+        List<String> brokers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
+        ProducerMetadata metadata = new ProducerMetadata(
+                config.getLong(ProducerConfig.RETRY_BACKOFF_MS_CONFIG),
+                config.getLong(ProducerConfig.RETRY_BACKOFF_MAX_MS_CONFIG),
+                config.getLong(ProducerConfig.METADATA_MAX_AGE_CONFIG),
+                config.getLong(ProducerConfig.METADATA_MAX_IDLE_CONFIG),
+                log,
+                new ClusterResourceListeners());
+        ClientUtils.maybeBootstrapMetadataSynchronously(config, brokers, metadata);
+        ApiVersions versions = new ApiVersions();
+        Selector selector = new ProbingSelector(config, new BrokerProbe(settings), onRefusal, log);
+        try {
+            KafkaClient client = new NetworkClient(
+                    selector,
+                    metadata,
+                    config.getString(ProducerConfig.CLIENT_ID_CONFIG),
+                    config.getInt(ProducerConfig.MAX_IN_FLIGHT_REQUESTS_PER_CONNECTION),
+                    config.getLong(ProducerConfig.RECONNECT_BACKOFF_MS_CONFIG),
+                    config.getLong(ProducerConfig.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+                    config.getInt(ProducerConfig.SEND_BUFFER_CONFIG),
+                    config.getInt(ProducerConfig.RECEIVE_BUFFER_CONFIG),
+                    config.getInt(ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG),
+                    config.getLong(ProducerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+                    config.getLong(ProducerConfig.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
+                    Time.SYSTEM,
+                    /* discoverBrokerVersions= */ true,
+                    versions,
+                    log,
+                    config.getLong("metadata.recovery.rebootstrap.trigger.ms"),
+                    MetadataRecoveryStrategy.forName(config.getString("metadata.recovery.strategy")),
+                    ClientUtils.bootstrapConfiguration(config, brokers),
+                    config.getBoolean("metadata.cluster.check.enable"));
+            return producerWith(config, metadata, client, versions);
+        } catch (ReflectiveOperationException | RuntimeException e) {
+            selector.close();
+            throw new KafkaException("Failed to construct kafka producer", e);
+        }
+    }
+
+    @SuppressWarnings({"unchecked", "rawtypes"}) // The settings name the serializers of these two types.
+    private static Producer<String, byte[]> producerWith(
+            ProducerConfig config, ProducerMetadata metadata, KafkaClient client, ApiVersions versions)
+            throws ReflectiveOperationException {
+        Constructor<KafkaProducer> constructor = KafkaProducer.class.getDeclaredConstructor(
+                ProducerConfig.class,
+                Serializer.class,
+                Serializer.class,
+                ProducerMetadata.class,
+                KafkaClient.class,
+                ProducerInterceptors.class,
+                ApiVersions.class,
+                Time.class);
+        constructor.setAccessible(true);
+        return constructor.newInstance(config, null, null, metadata, client, null, versions, Time.SYSTEM);
+    }
+
+    /** The probe is needed although its answers are bounded, because SASL's exchange reads past that bound. */
+    private static final class ProbingSelector extends Selector {
+        private final BrokerProbe probe;
+        private final Consumer<String> onRefusal;
+
+        ProbingSelector(ProducerConfig config, BrokerProbe probe, Consumer<String> onRefusal, LogContext log) {
+            super(
+                    BrokerProbe.MOST_ANSWER_BYTES,
+                    config.getLong(ProducerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
+                    new Metrics(),
+                    Time.SYSTEM,
+                    "producer",
+                    Map.of(),
+                    /* metricsPerConnection= */ false,
+                    ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
+                    log);
+            this.probe = probe;
+            this.onRefusal = onRefusal;
+        }
+
+        @Override
+        public void connect(String id, InetSocketAddress address, int sendBytes, int receiveBytes) throws IOException {
+            Optional<String> refusal = probe.objection(address);
+            if (refusal.isPresent()) {
+                onRefusal.accept(refusal.get());
+                throw new IOException(refusal.get());
+            }
+            super.connect(id, address, sendBytes, receiveBytes);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package larkspur.feed;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
+import larkspur.events.OrderRef;
+import larkspur.intake.v1.FeedEvent;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class KafkaSinkTest {
+    private static final String HTTP = "HTTP/1.1 400 Bad Request\r\n\r\n";
+    private static final String TLS_ALERT = "\025\003\003\000\002\002\120";
+
+    @ParameterizedTest
+    @CsvSource({"PLAINTEXT, true", "PLAINTEXT, false", "SASL_PLAINTEXT, true"})
+    void whatIsNoBrokerIsNamedAndItsAnswerIsNotTakenForALength(String protocol, boolean http) throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Thread.startVirtualThread(() -> answerAll(server, http ? HTTP : TLS_ALERT));
+            String address = "127.0.0.1:" + server.getLocalPort();
+            Properties given = new Properties();
+            given.setProperty("security.protocol", protocol);
+            given.setProperty("sasl.mechanism", "PLAIN");
+            given.setProperty(
+                    "sasl.jaas.config",
+                    "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"a\" password=\"b\";");
+            FeedEvent event =
+                    FeedEvent.newBuilder().setOrder(OrderRef.of("ada", 7).key()).build();
+            var outcome = new CompletableFuture<Sink.Outcome>();
+
+            new KafkaSink(ProducerSettings.of(address, given), "orders").send(List.of(event), outcome::complete);
+
+            assertThat(outcome.get().unsent()).containsExactly(event);
+            assertThat(outcome.get().cause()).contains(server.getLocalPort() + " does not answer as a Kafka broker");
+        }
+    }
+
+    private static void answerAll(ServerSocket server, String answer) {
+        while (!server.isClosed()) {
+            try (Socket caller = server.accept()) {
+                caller.getOutputStream().write(answer.getBytes(ISO_8859_1));
+                var _ = caller.getInputStream().readAllBytes();
+            } catch (IOException _) {
+                // The caller has hung up, or the test is over.
+            }
+        }
+    }
+}
