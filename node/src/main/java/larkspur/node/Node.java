@@ -1,8 +1,10 @@
 package larkspur.node;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import larkspur.api.Cluster;
 import larkspur.archive.Archive;
 import larkspur.directory.Directory;
@@ -18,12 +20,11 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
-import larkspur.providers.HttpProvider;
+import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
 import larkspur.saga.Participant;
 import larkspur.saga.Saga;
 import larkspur.saga.calls.LedgerSource;
-import larkspur.saga.calls.Provider;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.routing.Requests;
@@ -58,9 +59,6 @@ public record Node(
             Optional<Archive.Setup> archiveSetup,
             Feed.Setup feedSetup) {
         ClusterSettings settings = own.cluster();
-        Provider paymentProvider = new HttpProvider(paymentRegions, settings.callTimeout());
-        Provider warehouse = new HttpProvider(warehouseRegions, settings.callTimeout());
-
         Directory directory = new Directory(
                 settings.founding(),
                 new Resident(
@@ -77,8 +75,10 @@ public record Node(
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == Seat.State.GONE)) {
             throw WrongFolder.ofGoneNode(own.id());
         }
-        Gate paymentGate = new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes);
-        Gate warehouseGate = new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes);
+        Function<Gate.Endpoint, Gate> newGate = endpoint ->
+                new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
+        RegionGates payment = new RegionGates(paymentRegions, settings.shards(), settings.callTimeout(), newGate);
+        RegionGates warehouse = new RegionGates(warehouseRegions, settings.shards(), settings.callTimeout(), newGate);
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
                 world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
@@ -91,21 +91,12 @@ public record Node(
                 disks::isShort,
                 borrower::relieve,
                 feedAgreement::modeOf);
-        LedgerSource paymentLedger = new LedgerSource(paymentProvider, paymentGate);
-        List<Participant> participants = List.of(
-                Participant.of(intake).consulting(paymentLedger, new LedgerSource(warehouse, warehouseGate)),
-                Participant.calling(
-                        new StepService(new Payment()), paymentProvider, paymentGate, settings.retryBudget()),
-                Participant.calling(new StepService(new Stock()), warehouse, warehouseGate, settings.retryBudget())
-                        .consulting(paymentLedger),
-                Participant.calling(new StepService(new Shipping()), warehouse, warehouseGate, settings.retryBudget())
-                        .consulting(paymentLedger));
 
         Saga saga = new Saga(
                 own.poisonCustomer().map(customer -> poisoned(world, customer)).orElse(world),
                 stores,
                 placement,
-                participants);
+                shard -> participants(intake, payment.of(shard), warehouse.of(shard), settings.retryBudget()));
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
@@ -114,8 +105,7 @@ public record Node(
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
         Feed feed = new Feed(world.loop(), intakes, feedSetup.sink(), feedAgreement::rivalTopic);
-        Reports reports =
-                new Reports(world, stores, Map.of("payment", paymentGate, "warehouse", warehouseGate), feed::trouble);
+        Reports reports = new Reports(world, stores, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),
@@ -128,6 +118,18 @@ public record Node(
                 reports);
         directory.start(saga::lead);
         return new Node(cluster, directory, archive, stores, requests);
+    }
+
+    private static List<Participant> participants(
+            Intake intake, LedgerSource payment, LedgerSource warehouse, Duration retryBudget) {
+        return List.of(
+                Participant.of(intake).consulting(payment, warehouse),
+                Participant.calling(new StepService(new Payment()), payment.provider(), payment.gate(), retryBudget),
+                Participant.calling(new StepService(new Stock()), warehouse.provider(), warehouse.gate(), retryBudget)
+                        .consulting(payment),
+                Participant.calling(
+                                new StepService(new Shipping()), warehouse.provider(), warehouse.gate(), retryBudget)
+                        .consulting(payment));
     }
 
     /** Lets operators rehearse poison: payment throws on one customer's events. */

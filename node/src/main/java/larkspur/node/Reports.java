@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import larkspur.api.v1.NodeReport;
 import larkspur.node.v1.NodeMessage;
 import larkspur.platform.Network.Topic;
+import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.transactions.Surroundings;
@@ -21,12 +22,12 @@ final class Reports {
 
     private final Surroundings world;
     private final Stores stores;
-    private final Map<String, Gate> gates;
+    private final Map<String, RegionGates> gates;
     private final Supplier<String> feedTrouble;
     private final Map<Long, Consumer<Optional<NodeReport>>> asked = new HashMap<>();
     private Consumer<NodeReport.Builder> addition = _ -> {};
 
-    Reports(Surroundings world, Stores stores, Map<String, Gate> gates, Supplier<String> feedTrouble) {
+    Reports(Surroundings world, Stores stores, Map<String, RegionGates> gates, Supplier<String> feedTrouble) {
         this.world = world;
         this.stores = stores;
         this.gates = new TreeMap<>(gates);

@@ -97,6 +97,7 @@ class StoredFormatsTest {
     private Map<String, Optional<HttpClient.Result>> nextTrouble = Map.of();
 
     private LoneNode node;
+    private boolean healthy = true;
 
     @ParameterizedTest
     @ValueSource(strings = "0.1.0")
@@ -130,10 +131,13 @@ class StoredFormatsTest {
         HttpClient.Result lost = new HttpClient.InDoubt("lost");
         // Each replay is a first attempt, and enough of those without an answer are an outage.
         Order refused = start("never-sent", Map.of("authorize", Optional.of(down)));
+        healthy = false;
         for (int round = 0; round < 17; round++) {
             node.ask(Request.newBuilder().setReplay(RulesBench.nameOf(refused)));
             node.run(LoneNode.RETRY_BUDGET.plusSeconds(10));
         }
+        healthy = true;
+        node.run(Duration.ofSeconds(5));
         start("charged", Map.of());
         start("declined", Map.of("authorize", Optional.of(verdict("'declined'"))));
         start("capture-refused", Map.of("capture", Optional.of(verdict("'no_hold'"))));
@@ -250,7 +254,7 @@ class StoredFormatsTest {
 
     private HttpClient.Result provider(HttpRequest request) {
         if (request.method().equals("GET")) {
-            return json(200, "{}");
+            return json(healthy ? 200 : 503, "{}");
         }
         String operation = request.path().substring("/v1/".length());
         JsonNode body = JsonMapper.shared().readTree(request.body());

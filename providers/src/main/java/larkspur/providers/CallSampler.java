@@ -57,6 +57,11 @@ public final class CallSampler implements HttpClient {
         });
     }
 
+    @Override
+    public int concurrency() {
+        return region.concurrency();
+    }
+
     private boolean isDue() {
         return loop.nanoTime() - dueNanos >= 0;
     }

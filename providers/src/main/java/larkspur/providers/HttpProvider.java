@@ -1,6 +1,7 @@
 package larkspur.providers;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +30,20 @@ public final class HttpProvider implements Provider {
     private final Verdicts verdicts = new Verdicts();
 
     private final Map<Call.Operation, String> paths = new HashMap<>();
-    /** A ping names no customer, so it goes where a call last failed. */
-    private HttpClient suspect;
+    private final List<HttpClient> pinged;
 
-    /** The provider's regions share out the buckets as shards do, so a node calls only those of the shards that it leads. */
     public HttpProvider(List<HttpClient> regions, Duration timeout) {
+        this(regions, regions, timeout);
+    }
+
+    /**
+     * The provider's regions share out the buckets as shards do, so a node calls only those of the shards that it leads.
+     *
+     * @param pinged the regions of the customers that this one is used for. A ping names no customer, and passes if any of them does
+     */
+    public HttpProvider(List<HttpClient> regions, List<HttpClient> pinged, Duration timeout) {
         this.regions = List.copyOf(regions);
-        this.suspect = regions.getFirst();
+        this.pinged = List.copyOf(pinged);
         this.timeout = timeout;
     }
 
@@ -66,10 +74,17 @@ public final class HttpProvider implements Provider {
 
     @Override
     public void ping(Call.Operation operation, Consumer<Boolean> callback) {
-        suspect.send(
-                HttpRequest.get("/v1/" + operation.word(), Headers.NONE),
-                timeout,
-                result -> callback.accept(result instanceof HttpResponse response && response.status() == 200));
+        List<Boolean> answers = new ArrayList<>();
+        for (HttpClient region : pinged) {
+            region.send(HttpRequest.get("/v1/" + operation.word(), Headers.NONE), timeout, result -> {
+                boolean passed = result instanceof HttpResponse response && response.status() == 200;
+                boolean settled = answers.contains(true);
+                answers.add(passed);
+                if (!settled && (passed || answers.size() == pinged.size())) {
+                    callback.accept(passed);
+                }
+            });
+        }
     }
 
     private void lookUp(Subject order, String close, Function<byte[], Answer> reader, Consumer<Answer> callback) {
@@ -92,9 +107,6 @@ public final class HttpProvider implements Provider {
                 case HttpClient.InDoubt(String cause) -> new InDoubt(path + " was not answered: " + cause);
                 case HttpResponse response -> reader.apply(response);
             };
-            if (answer instanceof Refused || answer instanceof InDoubt || answer instanceof Unusable) {
-                suspect = region;
-            }
             callback.accept(answer);
         });
     }

@@ -222,24 +222,25 @@ class HttpProviderTest {
     }
 
     @Test
-    void aCustomersCallsGoToOneRegionAndPingsFollowFailures() {
+    void aCustomersCallsGoToOneRegionAndAPingPassesIfAnyOfItsRegionsDoes() {
         List<Integer> asked = new ArrayList<>();
-        Provider provider = new HttpProvider(
-                IntStream.range(0, 8)
-                        .<HttpClient>mapToObj(region -> (_, _, callback) -> {
-                            asked.add(region);
-                            callback.accept(response(503, "{}"));
-                        })
-                        .toList(),
-                Duration.ofSeconds(1));
-        provider.ping(Operation.AUTHORIZE, _ -> {});
+        List<HttpClient> regions = IntStream.range(0, 8)
+                .<HttpClient>mapToObj(region -> (_, _, callback) -> {
+                    asked.add(region);
+                    callback.accept(response(region == 1 ? 200 : 503, "{}"));
+                })
+                .toList();
+        Provider provider = new HttpProvider(regions, regions.subList(0, 3), Duration.ofSeconds(1));
         provider.send(ORDER, AUTHORIZE, answers::add);
         provider.close(ORDER, AUTHORIZE, answers::add);
-        provider.ping(Operation.AUTHORIZE, _ -> {});
+        List<Boolean> pings = new ArrayList<>();
+        provider.ping(Operation.AUTHORIZE, pings::add);
+        new HttpProvider(regions, regions.subList(2, 4), Duration.ofSeconds(1)).ping(Operation.AUTHORIZE, pings::add);
 
         int own = Buckets.shardOf(Buckets.of("c1"), 8);
         assertThat(own).isPositive();
-        assertThat(asked).containsExactly(0, own, own, own);
+        assertThat(asked).containsExactly(own, own, 0, 1, 2, 2, 3);
+        assertThat(pings).containsExactly(true, false);
     }
 
     private Provider answering(HttpClient.Result result) {

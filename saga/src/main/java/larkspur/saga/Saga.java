@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Saga {
     private final Surroundings world;
     private final Placement placement;
-    private final List<Participant> participants;
+    private final IntFunction<List<Participant>> participantsOfShard;
     private final LeaderRouter router;
     private final Map<StoreId, ServiceRuntime> runtimes = new HashMap<>();
     private final Map<String, Share> shares = new HashMap<>();
@@ -37,6 +38,16 @@ public final class Saga {
     private final Map<String, Requests<?, ?>> requestsByService = new HashMap<>();
 
     public Saga(Surroundings world, Stores stores, Placement placement, List<Participant> participants) {
+        this(world, stores, placement, _ -> participants);
+    }
+
+    /** @param participantsOfShard the same services for every shard, each with that shard's way to its provider */
+    public Saga(
+            Surroundings world,
+            Stores stores,
+            Placement placement,
+            IntFunction<List<Participant>> participantsOfShard) {
+        List<Participant> participants = participantsOfShard.apply(0);
         if (participants.stream()
                         .map(each -> each.service().number())
                         .distinct()
@@ -46,7 +57,7 @@ public final class Saga {
         }
         this.world = world;
         this.placement = placement;
-        this.participants = List.copyOf(participants);
+        this.participantsOfShard = participantsOfShard;
         this.router = new LeaderRouter(world, stores, placement, this::receive);
     }
 
@@ -68,12 +79,13 @@ public final class Saga {
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(GroupId group, Store store) {
         List<ServiceRuntime.Setup> setups = new ArrayList<>();
+        List<Participant> participants = participantsOfShard.apply(group.shard());
         for (Participant participant : participants) {
             StoreId id = new StoreId(participant.service().name(), group.shard());
             if (placement.groupOf(id).equals(group)) {
                 Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
                 setups.add(new ServiceRuntime.Setup(
-                        id, participant, subscribersOf(participant.service()), share, inheritance(id)));
+                        id, participant, subscribersOf(participant.service(), participants), share, inheritance(id)));
             }
         }
         GroupRuntime runtime = new GroupRuntime(world, router, store, setups);
@@ -86,7 +98,7 @@ public final class Saga {
         return router.leadership(store).node();
     }
 
-    private List<Service> subscribersOf(Service sender) {
+    private static List<Service> subscribersOf(Service sender, List<Participant> participants) {
         return participants.stream()
                 .map(Participant::service)
                 .filter(other -> !other.name().equals(sender.name()))

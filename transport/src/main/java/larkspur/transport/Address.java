@@ -29,6 +29,7 @@ final class Address {
     private Protocol protocol = Protocol.TRY_HTTP2;
     private long http1UntilNanos;
     private long avoidUntilNanos;
+    private long unreachableUntilNanos;
     private int requestsAtGoAway;
     private long limitUntilNanos;
 
@@ -37,6 +38,7 @@ final class Address {
         this.socket = socket;
         this.second = second;
         this.avoidUntilNanos = loop.nanoTime();
+        this.unreachableUntilNanos = loop.nanoTime();
         this.limitUntilNanos = loop.nanoTime();
     }
 
@@ -46,6 +48,20 @@ final class Address {
 
     void avoid() {
         avoidUntilNanos = after(AVOID_SECONDS);
+    }
+
+    /** One that answers with errors is still better than one that takes no connection, as the errors may be one order's. */
+    boolean isReachable() {
+        return hasPassed(unreachableUntilNanos);
+    }
+
+    void unreachable() {
+        avoid();
+        unreachableUntilNanos = avoidUntilNanos;
+    }
+
+    void reached() {
+        unreachableUntilNanos = loop.nanoTime();
     }
 
     Protocol protocol() {

@@ -60,9 +60,17 @@ final class Addresses {
         return current.stream().anyMatch(Address::isHealthy);
     }
 
-    /** The healthy ones take turns, or all if none is. */
+    boolean anyReachable() {
+        return current.stream().anyMatch(Address::isReachable);
+    }
+
+    /** The healthy ones take turns, or else the reachable ones, or else all. */
     Address next() {
-        Address next = current.stream().filter(Address::isHealthy).findFirst().orElse(current.getFirst());
+        Address next = current.stream()
+                .filter(Address::isHealthy)
+                .findFirst()
+                .or(() -> current.stream().filter(Address::isReachable).findFirst())
+                .orElse(current.getFirst());
         Collections.rotate(current, -1 - current.indexOf(next));
         return next;
     }

@@ -13,8 +13,6 @@ public record ClientLimits(int connections, long waitingBytes, int answerBytes, 
     /** For calling Larkspur's own servers, which give long lists and take any number of resets. */
     public static final ClientLimits DEFAULT = new ClientLimits(64, 256 << 20, 16 << 20, 512 << 20, Integer.MAX_VALUE);
 
-    /** Over HTTP/1.1 each call in flight takes one. Two providers stay within 4,096 descriptors. */
-    private static final int PROVIDER_CONNECTIONS = 2048;
     /** Some 30,000 ordinary calls, or 500 of the largest. */
     private static final int PROVIDER_WAITING_BYTES = 32 << 20;
     /** A look-up of a thousand ordinary verdicts fits. */
@@ -27,7 +25,7 @@ public record ClientLimits(int connections, long waitingBytes, int answerBytes, 
     /** An equal share of a provider's limits, so that a region in trouble takes nothing from another. */
     public static ClientLimits ofProviderRegion(int regions) {
         return new ClientLimits(
-                Math.max(1, PROVIDER_CONNECTIONS / regions),
+                Math.max(1, Descriptors.forProvider() / regions),
                 PROVIDER_WAITING_BYTES / regions,
                 PROVIDER_ANSWER_BYTES,
                 PROVIDER_READING_BYTES / regions,

@@ -34,12 +34,19 @@ final class ConnectionPool {
     /** Of the last connection that became ready. While that is unknown, one connection is opened at a time. */
     private int streamsPerConnection = Integer.MAX_VALUE;
 
+    /** The same, but it outlasts a connection that fails. Until the server has said, it may speak only HTTP/1.1. */
+    private int lastStreams = 1;
+
     private boolean pausing;
     private boolean watching;
 
     ConnectionPool(Http2Client client, Addresses.Resolver resolver) {
         this.client = client;
         this.addresses = new Addresses(client.loop, client.address, resolver, client.second, this::lookedUp);
+    }
+
+    int concurrency() {
+        return Math.clamp((long) lastStreams * client.limits.connections(), 1, Integer.MAX_VALUE);
     }
 
     /** Finds room for the calls that wait. */
@@ -78,6 +85,8 @@ final class ConnectionPool {
     void ready(PooledConnection connection, int streams) {
         opening--;
         streamsPerConnection = Math.max(1, streams);
+        lastStreams = streamsPerConnection;
+        connection.address.reached();
         serving.add(connection);
         if (!addresses.contains(connection.address)) {
             connection.retire();
@@ -109,8 +118,8 @@ final class ConnectionPool {
 
     /** The connection ended before it was ready. Calls go on waiting only if another address or connection may take them. */
     void failed(PooledConnection connection, String cause) {
-        connection.address.avoid();
-        if (!addresses.anyHealthy()) {
+        connection.address.unreachable();
+        if (!addresses.anyReachable()) {
             giveUp(cause);
         }
         tryAgain(connection);

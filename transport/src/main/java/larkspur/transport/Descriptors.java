@@ -3,7 +3,7 @@ package larkspur.transport;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
-/** Shares out the process's file descriptors, so that callers can't take those that it needs for itself. */
+/** Shares out the process's file descriptors, so that neither callers nor providers can take those that it needs for itself. */
 final class Descriptors {
     private static final int MOST_CALLERS = 20_000;
     /** Up to 4,096 connections to providers, and as many again for files and other nodes. */
@@ -11,14 +11,30 @@ final class Descriptors {
     /** Under a limit too low to keep that many, callers get this part of it. */
     private static final int PARTS_OF_LOW_LIMIT = 4;
 
+    /** Over HTTP/1.1 each call in flight takes one. */
+    private static final int MOST_FOR_A_PROVIDER = 2048;
+    /** With two providers and the callers' quarter, that leaves over 40% of a low limit for files and other nodes. */
+    private static final int PARTS_FOR_A_PROVIDER = 6;
+
     private Descriptors() {}
 
     static int forCallers() {
-        var system = (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-        return forCallers(system.getMaxFileDescriptorCount());
+        return forCallers(limit());
+    }
+
+    static int forProvider() {
+        return forProvider(limit());
+    }
+
+    static int forProvider(long limit) {
+        return (int) Math.min(MOST_FOR_A_PROVIDER, limit / PARTS_FOR_A_PROVIDER);
     }
 
     static int forCallers(long limit) {
         return (int) Math.min(MOST_CALLERS, Math.max(limit - KEPT, limit / PARTS_OF_LOW_LIMIT));
+    }
+
+    private static long limit() {
+        return ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getMaxFileDescriptorCount();
     }
 }

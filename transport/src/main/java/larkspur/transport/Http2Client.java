@@ -110,6 +110,11 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         pool.dispatch();
     }
 
+    @Override
+    public int concurrency() {
+        return pool.concurrency();
+    }
+
     /** Fails every open call. Call it from any thread, before closing the loop. */
     @Override
     public void close() {

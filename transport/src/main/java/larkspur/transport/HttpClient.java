@@ -11,6 +11,11 @@ public interface HttpClient {
      */
     void send(HttpRequest request, Duration timeout, Consumer<Result> callback);
 
+    /** How many requests can be under way before one has to wait for another to end. */
+    default int concurrency() {
+        return Integer.MAX_VALUE;
+    }
+
     /** How a request ended. */
     sealed interface Result permits HttpResponse, NotSent, InDoubt {}
 

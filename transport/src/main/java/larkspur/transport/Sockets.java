@@ -86,13 +86,14 @@ final class Sockets {
                 .option(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
                 .handler(onRegistered(_ -> {}))
                 .connect(resolved);
-        attempt.addListener(_ -> NettyLoop.guard(() -> {
+        attempt.addListener(_ -> {
             if (attempt.isSuccess()) {
-                connected.accept(attempt.channel());
+                NettyLoop.guard(() -> connected.accept(attempt.channel()));
             } else {
-                failed.accept(String.valueOf(attempt.cause().getMessage()));
+                // If no socket could be made, Netty says so on a thread of its own.
+                loop.execute(() -> failed.accept(String.valueOf(attempt.cause().getMessage())));
             }
-        }));
+        });
     }
 
     /** Netty's own buffers shrink after two small reads, and the next large packet then takes two system calls and a copy. */

@@ -66,6 +66,24 @@ class ConnectionPoolTest {
     }
 
     @Test
+    void prefersAnAddressThatRefusedOneCallToOneThatTakesNoConnection() throws IOException {
+        dns.set(List.of(ip(4), ip(1)));
+        HttpClient client = client(listener.getLocalPort());
+        for (int call = 0; call < 4; call++) {
+            var result = send(client);
+            if (call == 0) {
+                showHttp1();
+            }
+            try (Socket socket = listener.accept()) {
+                readHead(socket);
+                write(socket, "HTTP/1.1 503 No\r\nConnection: close\r\nContent-Length: 0\r\n\r\n");
+                assertThat(status(result)).isEqualTo(503);
+            }
+        }
+        assertThat(rig.loop.call(client::concurrency)).isEqualTo(SMALL.connections());
+    }
+
+    @Test
     void opensMoreConnectionsWhenStreamsRunOutUpToItsLimit() throws IOException {
         HttpClient client = client(listener.getLocalPort());
         var hanging = send(client);

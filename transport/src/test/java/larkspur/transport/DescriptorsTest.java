@@ -11,4 +11,13 @@ class DescriptorsTest {
         assertThat(Descriptors.forCallers(16_384)).isEqualTo(8192);
         assertThat(Descriptors.forCallers(1 << 20)).isEqualTo(20_000);
     }
+
+    @Test
+    void callersAndBothProvidersTogetherLeaveAQuarterForFiles() {
+        for (long limit = 256; limit <= 1 << 16; limit += 256) {
+            assertThat(Descriptors.forCallers(limit) + 2L * Descriptors.forProvider(limit))
+                    .isLessThanOrEqualTo(limit - Math.min(limit / 4, 4096));
+        }
+        assertThat(Descriptors.forProvider(1 << 20)).isEqualTo(2048);
+    }
 }

@@ -132,7 +132,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         permit.sent();
         outlet.provider().close(task.subject, task.call, answer -> {
             if (answer instanceof Provider.Blocked && store.isCurrent()) {
-                noteUsable(answer);
+                task.unusableSince = 0;
                 ifNotExecuted.run();
             } else {
                 end(answer, true);
@@ -143,11 +143,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** Takes the other providers' answer, and asks the call's own. */
     private void lookUpOwn(Answer elsewhere) {
         if (!(elsewhere instanceof Provider.Listed(List<Verdict> others)) || !store.isCurrent()) {
-            noteUsable(elsewhere);
+            count(elsewhere);
             leave(
                     Result.UNUSED,
                     switch (elsewhere) {
-                        case Provider.Throttled _ -> () -> dispatcher.putBack(task);
+                        case Provider.Throttled _ -> () -> dispatcher.throttled(task);
                         case Provider.Unusable(String error) -> () -> lookUpFailed(error, this::postpone);
                         default -> this::postpone;
                     });
@@ -192,7 +192,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.handover().answered(task.place.number(), answer);
-        noteUsable(answer);
+        count(answer);
         Result result = resultOf(answer);
         // A call that ran out of time or lost its connection while this node stood still is no failure of the
         // provider's.
@@ -211,7 +211,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             }
             case Provider.Throttled(boolean inDoubt) -> {
                 task.call = task.call.withDoubt(inDoubt || task.call.inDoubt());
-                dispatcher.putBack(task);
+                if (dispatcher.isSingledOut(task)) {
+                    fail("the provider keeps answering 429 to this order, and serves others", false);
+                } else {
+                    dispatcher.throttled(task);
+                }
             }
             case Provider.Refused(String error) -> fail(error, ownFault);
             case Provider.InDoubt(String error) -> {
@@ -241,8 +245,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
     }
 
-    /** Patience runs out only on unusable answers with no other answer between them. */
-    private void noteUsable(Answer answer) {
+    /** Throttles and unusable answers count only with no other answer between them. */
+    private void count(Answer answer) {
+        task.throttles = answer instanceof Provider.Throttled ? task.throttles + 1 : 0;
         if (!(answer instanceof Provider.Unusable)) {
             task.unusableSince = 0;
         }

@@ -33,9 +33,6 @@ public final class Dispatcher {
     /** Long enough for a provider to roll a bad release back, which saves an operator from replaying every call in doubt. */
     private static final Duration UNUSABLE_PATIENCE = Duration.ofMinutes(5);
 
-    /** One operation's way through the gate. */
-    private record Lanes(Call.Operation operation, Gate.Circuit circuit, TaskQueue first, TaskQueue retries) {}
-
     private record Permits(Gate.Permit call, LookUp lookUp) {}
 
     private final ServiceStore store;
@@ -68,8 +65,9 @@ public final class Dispatcher {
         this.handover = new VerdictHandover(store.world().loop(), router, store.id());
         this.outage = new OutageTimer(store, outlet);
         this.catchUp = new CatchUp(store.world().loop().nanoTime());
-        caller.followUpOperations().forEach(operation -> open(operation, Lane.URGENT));
-        this.forward = open(caller.forwardOperation(), Lane.FIRST);
+        caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, operation)));
+        this.forward = new Lanes(store, outlet, caller.forwardOperation());
+        operations.add(forward);
     }
 
     /** Reads a call that an earlier leader had in flight. */
@@ -105,8 +103,9 @@ public final class Dispatcher {
 
     public void seal() {
         for (Lanes lanes : operations) {
-            startWaiting(lanes, lanes.retries());
-            startWaiting(lanes, lanes.first());
+            for (TaskQueue queue : lanes.queues) {
+                startWaiting(lanes, queue);
+            }
         }
         for (Task task : arrivals) {
             if (!launch(task)) {
@@ -120,7 +119,7 @@ public final class Dispatcher {
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
-        if (forward.first().peek() == null && forward.retries().peek() == null) {
+        if (forward.isEmpty()) {
             outage.ping();
         }
         pollWhileWaiting();
@@ -128,8 +127,10 @@ public final class Dispatcher {
                 store::attemptPiece,
                 operation -> outlet.gate().circuit(operation.word()).isDown(),
                 outlet.retryBudget());
-        more |= giveUpWaiting(forward.retries());
-        return giveUpWaiting(forward.first()) || more;
+        for (TaskQueue queue : forward.queues) {
+            more |= giveUpWaiting(queue);
+        }
+        return more;
     }
 
     public void deposed() {
@@ -183,6 +184,23 @@ public final class Dispatcher {
         pollWhileWaiting();
     }
 
+    /** Whether the provider's 429s are for this call's own sake, which makes them failures like any other. */
+    boolean isSingledOut(Task task) {
+        return lanesOf(task.call).circuit.singlesOut(task.throttles);
+    }
+
+    /** A task that was in flight has been throttled. If that goes on it stands aside, so as not to take every turn of its queue. */
+    void throttled(Task task) {
+        long wait = Gate.waitMillisAfter(task.throttles);
+        if (wait == 0) {
+            putBack(task);
+        } else {
+            land(task);
+            long jittered = wait * Backoff.of(task.subject.key()).firstWaitMillis() / 1000;
+            waitIn(task.retryLane == null ? Lane.SECOND : task.retryLane, task, jittered);
+        }
+    }
+
     /** A task that has landed could not go on, through no fault of its provider. */
     void postpone(Task task) {
         retryIn(task, POSTPONEMENT.toMillis());
@@ -232,32 +250,26 @@ public final class Dispatcher {
     }
 
     private void retryIn(Task task, long millis) {
-        task.isRetry = true;
+        waitIn(task.retryLane == null ? Lane.SECOND : Lane.RETRY, task, millis);
+    }
+
+    private void waitIn(Lane lane, Task task, long millis) {
+        task.retryLane = lane;
         task.place = new Place(store.elapsedMillis() + millis, store.header().nextTask());
         enqueue(task);
     }
 
     private void enqueue(Task task) {
-        Lanes lanes = lanesOf(task.call);
         task.subject = store.slots().current(task.subject);
-        (task.isRetry ? lanes.retries() : lanes.first()).add(task);
+        lanesOf(task.call).queueOf(task).add(task);
         catchUp.queued(weightOf(task));
-    }
-
-    private Lanes open(Call.Operation operation, Lane lane) {
-        Lanes lanes = new Lanes(
-                operation,
-                outlet.gate().circuit(operation.word()),
-                new TaskQueue(store, caller.callFormat(), operation, lane),
-                new TaskQueue(store, caller.callFormat(), operation, Lane.RETRY));
-        operations.add(lanes);
-        return lanes;
     }
 
     /** Starts a new task, unless others wait before it or the gate is shut. */
     private boolean launch(Task task) {
         Lanes lanes = lanesOf(task.call);
-        Permits permits = lanes.first().peek() == null ? tryAcquire(lanes, lanes.first(), task.call) : null;
+        TaskQueue queue = lanes.queueOf(task);
+        Permits permits = queue.peek() == null ? tryAcquire(lanes, queue, task) : null;
         if (permits != null) {
             start(task, permits);
         }
@@ -271,11 +283,11 @@ public final class Dispatcher {
     }
 
     private void startWaiting(Lanes lanes, TaskQueue queue) {
-        while (isDue(queue) && catchUp.allows() && store.backpressure().hasRoom()) {
+        while (queue.isDue() && catchUp.allows() && store.backpressure().hasRoom()) {
             // The oldest may be failing by themselves, so a newer order makes the better probe.
-            boolean probe = queue.lane() == Lane.FIRST && lanes.circuit().isDown();
+            boolean probe = queue.lane().isFirstAttempt() && lanes.circuit.isDown();
             Task task = Objects.requireNonNull(probe ? queue.peekLast() : queue.peek());
-            Permits permits = tryAcquire(lanes, queue, task.call);
+            Permits permits = tryAcquire(lanes, queue, task);
             if (permits == null) {
                 return;
             }
@@ -285,11 +297,6 @@ public final class Dispatcher {
         }
     }
 
-    private boolean isDue(TaskQueue queue) {
-        Task next = queue.peek();
-        return next != null && next.place.dueMillis() <= store.elapsedMillis();
-    }
-
     private void pollWhileWaiting() {
         if (polling) {
             return;
@@ -297,9 +304,9 @@ public final class Dispatcher {
         boolean waiting = false;
         boolean hopeful = false;
         for (Lanes lanes : operations) {
-            boolean due = isDue(lanes.first()) || isDue(lanes.retries());
+            boolean due = lanes.anyDue();
             waiting |= due;
-            boolean down = due && lanes.circuit().isDown();
+            boolean down = due && lanes.circuit.isDown();
             hopeful |= due && !down;
             if (down) {
                 catchUp.outage();
@@ -336,10 +343,10 @@ public final class Dispatcher {
             return false;
         }
         if (wasSpent(oldest, 0)) {
-            forward.circuit().hastenProbe();
+            forward.circuit.hastenProbe();
         }
         Optional<Duration> hopeless =
-                forward.circuit().lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
+                forward.circuit.lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
         Predicate<Task> over = task -> hasExpired(task)
                 || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         boolean any = false;
@@ -371,12 +378,12 @@ public final class Dispatcher {
     }
 
     private boolean isForward(Call call) {
-        return call.operation().equals(forward.operation());
+        return call.operation().equals(forward.operation);
     }
 
     private Lanes lanesOf(Call call) {
         for (int index = 0; index < operations.size(); index++) {
-            if (operations.get(index).operation().equals(call.operation())) {
+            if (operations.get(index).operation.equals(call.operation())) {
                 return operations.get(index);
             }
         }
@@ -384,16 +391,19 @@ public final class Dispatcher {
                 store.id() + " has no operation " + call.operation().word());
     }
 
-    private @Nullable Permits tryAcquire(Lanes lanes, TaskQueue queue, Call call) {
+    private @Nullable Permits tryAcquire(Lanes lanes, TaskQueue queue, Task task) {
+        Call call = task.call;
         if (!store.share().hasRoomForCall(isForward(call))) {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.
-        LookUp lookUp = isForward(call) && needsReconciling(call) ? LookUp.tryAcquire(ledgers) : LookUp.NOWHERE;
+        LookUp lookUp = isForward(call) && needsReconciling(call)
+                ? LookUp.tryAcquire(ledgers, queue.lane(), task.throttles)
+                : LookUp.NOWHERE;
         if (lookUp == null) {
             return null;
         }
-        Gate.Permit permit = lanes.circuit().tryAcquire(queue.lane());
+        Gate.Permit permit = lanes.circuit.tryAcquire(queue.lane(), task.throttles);
         if (permit == null) {
             lookUp.cancel();
             return null;

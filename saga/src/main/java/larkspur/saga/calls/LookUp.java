@@ -24,10 +24,10 @@ final class LookUp {
     }
 
     /** Null if any of the gates is shut. */
-    static @Nullable LookUp tryAcquire(List<LedgerSource> sources) {
+    static @Nullable LookUp tryAcquire(List<LedgerSource> sources, Gate.Lane lane, int throttles) {
         LookUp lookUp = new LookUp(new ArrayList<>());
         for (LedgerSource source : sources) {
-            Gate.Permit permit = source.gate().circuit(OPERATION).tryAcquire(Gate.Lane.FIRST);
+            Gate.Permit permit = source.gate().circuit(OPERATION).tryAcquire(lane, throttles);
             if (permit == null) {
                 lookUp.cancel();
                 return null;

@@ -3,6 +3,7 @@ package larkspur.saga.calls;
 import larkspur.rules.Call;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
+import larkspur.saga.gate.Gate;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.StoredTask;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,12 @@ final class Task extends Slot.Pin {
     Call call;
 
     Place place;
-    boolean isRetry;
+
+    /** That of the queue in which it waits, or last waited. Null for a first attempt, whose lane follows from its call. */
+    Gate.@Nullable Lane retryLane;
+
+    /** How many of its last tries were throttled, in a row. A slot doesn't log it. */
+    int throttles;
 
     /** The outage clock when the task was made. */
     long outageMillis;
@@ -66,7 +72,7 @@ final class Task extends Slot.Pin {
                 subject,
                 format.read(record).withDoubt(true),
                 new Place(record.number(), record.number()));
-        task.isRetry = record.flag();
+        task.retryLane = record.flag() ? Gate.Lane.SECOND : null;
         task.outageMillis = record.number();
         task.failingSince = record.flag() ? record.number() : NOT_FAILING;
         task.error = record.text();
@@ -78,7 +84,7 @@ final class Task extends Slot.Pin {
         format.write(call, record);
         record.number(place.dueMillis)
                 .number(place.number)
-                .flag(isRetry)
+                .flag(retryLane != null)
                 .number(outageMillis)
                 .flag(failingSince != NOT_FAILING);
         if (failingSince != NOT_FAILING) {
@@ -92,6 +98,7 @@ final class Task extends Slot.Pin {
         task.outageMillis = row.getOutageMillis();
         task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
         task.unusableSince = row.getUnusableSince();
+        task.throttles = row.getThrottles();
         task.error = row.getError();
         return task;
     }
@@ -101,6 +108,7 @@ final class Task extends Slot.Pin {
                 .setCall(format.store(subject, call))
                 .setOutageMillis(outageMillis)
                 .setUnusableSince(unusableSince)
+                .setThrottles(throttles)
                 .setError(error);
         return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
     }

@@ -44,7 +44,13 @@ final class TaskQueue {
         this.store = store;
         this.format = format;
         this.lane = lane;
-        this.prefix = ByteString.copyFromUtf8(operation.word() + (lane == Lane.RETRY ? "/r" : "/f"));
+        this.prefix = ByteString.copyFromUtf8(operation.word()
+                + switch (lane) {
+                    case URGENT, FIRST -> "/f";
+                    case SECOND -> "/s";
+                    case RETRY -> "/r";
+                    case REPLAY -> "/p";
+                });
     }
 
     Lane lane() {
@@ -74,6 +80,11 @@ final class TaskQueue {
             read(unread);
         }
         return head.isEmpty() ? null : head.firstEntry().getValue().task;
+    }
+
+    boolean isDue() {
+        Task next = peek();
+        return next != null && next.place.dueMillis() <= store.elapsedMillis();
     }
 
     /** The last of those in memory. */
@@ -117,7 +128,7 @@ final class TaskQueue {
             }
             Task task = Task.load(
                     store.number(), format, store.slots().of(row.getCall().getSubject()), place, row);
-            task.isRetry = lane == Lane.RETRY;
+            task.retryLane = lane.isFirstAttempt() ? null : lane;
             remember(task);
             return true;
         });

@@ -4,21 +4,36 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A gate that learns everything from how its own calls end. A call needs an operation that is not {@linkplain Silence
- * silent} (or else one of the {@link Probes}), a place in the {@link RetryShare} if it has failed before, and its {@link
- * Turns turn} at the provider's {@link Rate}.
+ * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain Silence silent} (or else one of
+ * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at the provider's {@link
+ * Rate}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
+ * Throttling} for 429s.
  */
 public final class AdaptiveGate implements Gate {
     static final int MAX_IN_FLIGHT = 30_000;
 
     /** Leaves room for undos and captures when forward calls hang. */
-    private static final int MAX_IN_FLIGHT_UNLESS_URGENT = 27_000;
+    private static final double PART_UNLESS_URGENT = 0.9;
+
+    /** Leaves room for healthy orders when the calls of those that have had trouble hang. */
+    private static final double PART_FOR_TROUBLED = 0.4;
+
+    private static final Endpoint UNKNOWN = new Endpoint() {
+        @Override
+        public void checkHealth(String operation, Consumer<Boolean> callback) {}
+
+        @Override
+        public int concurrency() {
+            return MAX_IN_FLIGHT;
+        }
+    };
 
     /** Calls are held at the first suspicion, which is cheap. Customers are told only once it has lasted. */
     private static final long DOWN_AFTER_NANOS = 3_000_000_000L;
@@ -32,10 +47,19 @@ public final class AdaptiveGate implements Gate {
     private final Turns turns = new Turns();
     private final Map<String, Operation> operations = new LinkedHashMap<>();
     private final RecentCalls recent = new RecentCalls();
+    private final Endpoint endpoint;
     private int inFlight;
+    private int troubledInFlight;
+    private long answeredAt;
+
+    /** For a provider that answers no health check, and takes any number of calls at once. */
+    public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes) {
+        this(nanoTime, random, nodes, UNKNOWN);
+    }
 
     /** @param nodes about how many call the provider, each through a gate of its own */
-    public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes) {
+    public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes, Endpoint endpoint) {
+        this.endpoint = endpoint;
         // Counting from zero lets the parts compare times directly, wherever the clock starts.
         long origin = nanoTime.getAsLong();
         this.clock = () -> nanoTime.getAsLong() - origin;
@@ -45,7 +69,7 @@ public final class AdaptiveGate implements Gate {
 
     @Override
     public Circuit circuit(String operation) {
-        return operations.computeIfAbsent(operation, _ -> new Operation());
+        return operations.computeIfAbsent(operation, Operation::new);
     }
 
     @Override
@@ -58,41 +82,82 @@ public final class AdaptiveGate implements Gate {
         return new Status(down, rate.limit(now), inFlight, recent.calls(now), recent.failures(now));
     }
 
+    /** A call that waited for a connection would spend its time-out there, and its wait would pass for the provider's silence. */
+    private boolean hasRoom(Lane lane) {
+        int most = Math.min(MAX_IN_FLIGHT, endpoint.concurrency());
+        return inFlight < (lane == Lane.URGENT ? most : most * PART_UNLESS_URGENT)
+                && (!lane.hasHadTrouble() || troubledInFlight < most * PART_FOR_TROUBLED);
+    }
+
     private final class Operation implements Circuit {
-        private final Silence silence = new Silence(probes::hurry);
+        private final HealthCheck health;
+        private final Silence silence;
+        private final Throttling throttling = new Throttling();
         private final RetryShare retries = new RetryShare();
         private final Probes.Prober prober = probes.newProber();
         private final Turns.Taker taker = turns.newTaker();
+
+        /** Otherwise a few orders that keep being throttled would take the whole of a scarce rate. */
+        private final Turns.Taker secondTaker = turns.newTaker();
 
         /** Retries and probes that have failed since one was answered. */
         private int failedInARow;
 
         private long lastFailedSentAt;
 
+        Operation(String name) {
+            this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
+            this.silence = new Silence(health::vouches, probes::hurry);
+        }
+
         @Override
-        public @Nullable Permit tryAcquire(Lane lane) {
-            if (inFlight >= (lane == Lane.URGENT ? MAX_IN_FLIGHT : MAX_IN_FLIGHT_UNLESS_URGENT)) {
+        public @Nullable Permit tryAcquire(Lane lane, int throttles) {
+            if (!hasRoom(lane)) {
                 return null;
             }
             long now = clock.getAsLong();
             boolean probe = silence.holds(lane, now);
-            if (!(probe ? prober.tryProbe(lane, now) : admits(lane, now))) {
+            if (!(probe ? tryProbe(lane, now) : admits(lane, now))) {
                 return null;
             }
-            inFlight++;
-            return new Call(lane, probe, silence.watch(lane, now), rate.spend(now));
+            return new Call(lane, throttles, probe, silence.watch(lane, now), rate.spend(now));
+        }
+
+        /** Only a real call can show that an order's last try would have been hopeless, so a hastened probe is never a check. */
+        private boolean tryProbe(Lane lane, long now) {
+            boolean mayCheck = !prober.isHastened() && silence.canBeExcused() && silence.holds(Lane.FIRST, now);
+            return prober.tryProbe(lane, now) && !(mayCheck && health.takesProbe(now));
+        }
+
+        private void passedCheck(long now) {
+            if (silence.canBeExcused() && silence.holds(Lane.FIRST, now)) {
+                probes.hurry(now);
+                reopen(silence.excuse(now), now);
+            }
+        }
+
+        private void reopen(long silentNanos, long now) {
+            if (silentNanos >= RESTART_AFTER_NANOS) {
+                rate.restart(now);
+            }
         }
 
         private boolean admits(Lane lane, long now) {
             return switch (lane) {
                 case URGENT -> rate.allowsUrgent(now);
-                case FIRST -> takesTurn(now);
-                case RETRY -> retries.allows(now) && takesTurn(now);
+                case FIRST, REPLAY -> takesTurn(taker, now);
+                case SECOND -> takesTurn(secondTaker, now);
+                case RETRY -> retries.allows(now) && takesTurn(taker, now);
             };
         }
 
-        private boolean takesTurn(long now) {
-            return taker.tryTake(rate.allows(now), rate.burst(), now);
+        private boolean takesTurn(Turns.Taker whose, long now) {
+            return whose.tryTake(rate.allows(now), rate.burst(), now);
+        }
+
+        @Override
+        public boolean singlesOut(int throttles) {
+            return Throttling.isHopeless(throttles) && throttling.isSelective(clock.getAsLong());
         }
 
         @Override
@@ -119,6 +184,7 @@ public final class AdaptiveGate implements Gate {
 
         private final class Call implements Permit {
             private final Lane lane;
+            private final int throttles;
             private final boolean probe;
 
             private final long slot;
@@ -128,7 +194,10 @@ public final class AdaptiveGate implements Gate {
             private boolean sent;
             private long sentAt;
 
-            Call(Lane lane, boolean probe, Silence.Watch watch, long slot) {
+            Call(Lane lane, int throttles, boolean probe, Silence.Watch watch, long slot) {
+                inFlight++;
+                troubledInFlight += lane.hasHadTrouble() ? 1 : 0;
+                this.throttles = throttles;
                 this.watch = watch;
                 this.lane = lane;
                 this.probe = probe;
@@ -155,14 +224,19 @@ public final class AdaptiveGate implements Gate {
             }
 
             @Override
-            public void finish(Result result) {
+            public void finish(Result reported) {
                 if (finished) {
                     throw new IllegalStateException("A permit was finished twice");
                 }
                 finished = true;
                 inFlight--;
-                retries.settle(lane, result);
+                troubledInFlight -= lane.hasHadTrouble() ? 1 : 0;
                 long now = clock.getAsLong();
+                if (reported == Result.THROTTLED) {
+                    throttling.throttled(throttles, now);
+                }
+                Result result = reported == Result.THROTTLED && singlesOut(throttles + 1) ? Result.FAILED : reported;
+                retries.settle(lane, result);
 
                 if ((probe || lane == Lane.RETRY) && result != Result.UNUSED) {
                     failedInARow = result == Result.FAILED ? failedInARow + 1 : 0;
@@ -170,9 +244,15 @@ public final class AdaptiveGate implements Gate {
                 }
                 recent.record(result, now);
                 switch (result) {
-                    case ANSWERED -> heard(now);
+                    case ANSWERED -> {
+                        answeredAt = now;
+                        throttling.answered(throttles, sentAt, now);
+                        heard(now);
+                    }
                     case THROTTLED -> {
-                        rate.throttled(slot, requests, now);
+                        if (!isThrottledByItself(now)) {
+                            rate.throttled(slot, requests, throttling.isUndecided(now), now);
+                        }
                         // A provider that others have already filled is back. Otherwise a 429 says nothing of the
                         // operation, which may be down behind the provider's limiter.
                         if (probe) {
@@ -189,13 +269,17 @@ public final class AdaptiveGate implements Gate {
                 }
             }
 
+            /** An operation with few calls has no others to compare with, so any answer of the provider's will do in the end. */
+            private boolean isThrottledByItself(long now) {
+                return throttling.isSelective(now)
+                        || (Throttling.isHopeless(throttles) && Throttling.isServing(answeredAt, now));
+            }
+
             private void heard(long now) {
                 if (probe) {
                     probes.hurry(now);
                 }
-                if (silence.answered(watch, probe, now) >= RESTART_AFTER_NANOS) {
-                    rate.restart(now);
-                }
+                reopen(silence.answered(watch, probe, now), now);
             }
         }
     }

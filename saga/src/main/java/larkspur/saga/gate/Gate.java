@@ -3,10 +3,12 @@ package larkspur.saga.gate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one node may call one provider. It sends only probes for an operation that is down, opens gradually, and
+ * Decides when one node may call one region of a provider. It sends only probes for an operation that is down, opens gradually, and
  * finds the provider's capacity without being told. The node's shards and services share it, and use it on the loop.
  */
 public interface Gate {
@@ -14,10 +16,31 @@ public interface Gate {
     enum Lane {
         /** First attempts of undos and captures. */
         URGENT,
-        /** Calls that have failed before. They get a bounded share, so that they neither crowd out nor starve. */
+        /** Calls that have failed once, or keep being throttled. Most are healthy, so they wait behind no call that is hopeless. */
+        SECOND,
+        /** Calls that have failed again. They get a bounded share, so that they neither crowd out nor starve. */
         RETRY,
         /** First attempts of forward steps. */
-        FIRST
+        FIRST,
+        /** First attempts of forward steps after a replay. Whatever made their orders stick may still be there. */
+        REPLAY;
+
+        public boolean isFirstAttempt() {
+            return this != SECOND && this != RETRY;
+        }
+
+        boolean hasHadTrouble() {
+            return this != URGENT && this != FIRST;
+        }
+    }
+
+    /** What a gate can learn of its provider other than from calls. */
+    interface Endpoint {
+        /** Asks, with no effect, whether an operation would be served. It calls back later, on the loop. */
+        void checkHealth(String operation, Consumer<Boolean> callback);
+
+        /** How many requests can be under way before one has to wait on this node. */
+        int concurrency();
     }
 
     /** How a call went. */
@@ -32,6 +55,11 @@ public interface Gate {
         UNUSED
     }
 
+    /** How long a call waits after so many 429s in a row: not at all after the first, and then from 0.1 s up to 6.4 s. */
+    static long waitMillisAfter(int throttles) {
+        return throttles < 2 ? 0 : 100L << Math.min(throttles - 2, 6);
+    }
+
     /** What an operation's calls pass through. */
     Circuit circuit(String operation);
 
@@ -43,9 +71,18 @@ public interface Gate {
         /**
          * A permit for one call, or null if the caller must wait and ask again: after any permit is finished, and every few
          * milliseconds while it has calls waiting.
+         *
+         * @param throttles how many of this call's last tries were throttled, in a row
          */
         @Nullable
-        Permit tryAcquire(Lane lane);
+        Permit tryAcquire(Lane lane, int throttles);
+
+        default @Nullable Permit tryAcquire(Lane lane) {
+            return tryAcquire(lane, 0);
+        }
+
+        /** Whether a call that was throttled so often is being turned down for its own sake, while the provider serves others. */
+        boolean singlesOut(int throttles);
 
         /** True while the operation fails for everyone, as opposed to some orders. Retry budgets run while it is. */
         boolean isDown();
@@ -82,5 +119,20 @@ public interface Gate {
      * @param recentCalls those that ended in the last 90 s, of which {@code recentFailures} failed
      */
     record Status(
-            List<String> downOperations, double callsPerSecond, int inFlight, long recentCalls, long recentFailures) {}
+            List<String> downOperations, double callsPerSecond, int inFlight, long recentCalls, long recentFailures) {
+        /** Of two gates to one provider. A limit on either shows, so that an open gate doesn't hide it. */
+        public Status and(Status other) {
+            boolean bothLimited = Double.isFinite(callsPerSecond + other.callsPerSecond);
+            return new Status(
+                    Stream.concat(downOperations.stream(), other.downOperations.stream())
+                            .distinct()
+                            .toList(),
+                    bothLimited
+                            ? callsPerSecond + other.callsPerSecond
+                            : Math.min(callsPerSecond, other.callsPerSecond),
+                    inFlight + other.inFlight,
+                    recentCalls + other.recentCalls,
+                    recentFailures + other.recentFailures);
+        }
+    }
 }

@@ -49,9 +49,13 @@ final class Probes {
             hastened = true;
         }
 
+        boolean isHastened() {
+            return hastened;
+        }
+
         /** Yields to operations that were probed longer ago. Retries yield too: their orders may never succeed. */
         boolean tryProbe(Lane lane, long now) {
-            long yields = Math.max(0, ROUND - (sent - lastProbe)) + (lane == Lane.RETRY ? 1 : 0);
+            long yields = Math.max(0, ROUND - (sent - lastProbe)) + (lane.isFirstAttempt() ? 0 : 1);
             if (now < dueAt + yields * YIELD_NANOS) {
                 // It is out of turn, and leaves the schedule to the other operations.
                 return hastened && now - probedAt >= HASTENED_GAP_NANOS && probing(now);

@@ -54,6 +54,12 @@ final class Rate {
     /** A few of the callers' 5 ms rounds, so that a late one loses nothing. */
     private static final double BURST_SECONDS = 0.02;
 
+    /** The usual traffic is that of about the last three seconds whose calls have all had time to be throttled. */
+    private static final int USUAL_SLOTS = 30;
+
+    /** Enough that calls which arrive at random hardly queue. */
+    private static final double UNDECIDED_HEADROOM = 1.4;
+
     private static final int MAX_BURST = 600;
 
     /** Requests that were not throttled, by the slot of their permit. */
@@ -65,6 +71,8 @@ final class Rate {
     private long restartedSlot = -RETURN_SLOTS;
     private long requestsSinceThrottled;
     private double perSecond = CEILING;
+    private double usualPerSecond;
+    private double floor;
     private double tokens = MAX_BURST;
     private long filledAt;
 
@@ -108,9 +116,11 @@ final class Rate {
         count(permitSlot, -requests);
     }
 
-    void throttled(long permitSlot, int requests, long now) {
+    /** @param undecided the 429 may be the order's own, so the usual traffic goes on, and at least as much as after a restart */
+    void throttled(long permitSlot, int requests, boolean undecided, long now) {
         advance(now);
         count(permitSlot, -requests);
+        floor = undecided ? Math.max(restartRate(), UNDECIDED_HEADROOM * usualPerSecond) : 0;
         if (isSparse()) {
             perSecond = Math.max(LEAST, perSecond * SPARSE_CUT);
         } else if (slot - throttledSlot > SLOTS) {
@@ -127,8 +137,7 @@ final class Rate {
             return;
         }
         double working = acceptedPerSecond();
-        double start = Math.clamp(FLEET_RESTART / nodes.getAsInt(), LEAST_RESTART, MOST_RESTART);
-        perSecond = Math.min(perSecond, Math.max(start, 2 * working));
+        perSecond = Math.min(perSecond, Math.max(restartRate(), 2 * working));
         if (working < MOST_RESTART / 2) {
             restartedSlot = slot;
             tokens = Math.min(tokens, 0);
@@ -141,10 +150,16 @@ final class Rate {
         return perSecond < CEILING ? perSecond : Double.POSITIVE_INFINITY;
     }
 
+    private double restartRate() {
+        return Math.clamp(FLEET_RESTART / nodes.getAsInt(), LEAST_RESTART, MOST_RESTART);
+    }
+
     private void advance(long now) {
         while (now >= (slot + 1) * SLOT_NANOS) {
             perSecond = Math.min(CEILING, nextRate());
-            accepted[(int) (++slot % SLOTS)] = 0;
+            int oldest = (int) (++slot % SLOTS);
+            usualPerSecond += (accepted[oldest] * SLOTS - usualPerSecond) / USUAL_SLOTS;
+            accepted[oldest] = 0;
         }
         tokens = Math.min((double) burst(), tokens + (now - filledAt) * 1e-9 * perSecond);
         filledAt = now;
@@ -170,7 +185,7 @@ final class Rate {
     /** The headroom is 20% up to 70 requests a second, 13% at 1,000 and 3% at 30,000. */
     private double share() {
         double rate = acceptedPerSecond();
-        return TOEHOLD + rate * (1 + Math.clamp(0.32 - 0.028 * Math.log1p(rate), 0.02, 0.2));
+        return Math.max(floor, TOEHOLD + rate * (1 + Math.clamp(0.32 - 0.028 * Math.log1p(rate), 0.02, 0.2)));
     }
 
     private double acceptedPerSecond() {

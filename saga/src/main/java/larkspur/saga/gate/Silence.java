@@ -2,6 +2,7 @@ package larkspur.saga.gate;
 
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import larkspur.saga.gate.Gate.Lane;
 
 /**
@@ -9,11 +10,17 @@ import larkspur.saga.gate.Gate.Lane;
  *
  * <p>Calls are judged in the order in which they were permitted, and a refusal counts as no answer. So one rule finds
  * refusing and hanging alike, quick refusals of some orders can't outrun the slower answers to the others, and whatever
- * becomes of old calls means nothing once a newer one is answered.
+ * becomes of old calls means nothing once a newer one is answered. A run is forgiven while the provider vouches for the operation.
  */
 final class Silence {
     /** Where half of all orders fail, one call in 65,536 starts such a run, and the next probes end it. */
     static final int RUN = 16;
+
+    /**
+     * After so many new orders in a row, the provider's word that the operation works is not believed. Where 99 orders in 100 fail,
+     * one in 23,000 of the others is followed by such a run.
+     */
+    static final int RUN_BEYOND_EXCUSE = 1000;
 
     private static final double MIN_PATIENCE_NANOS = 50e6;
     private static final double MAX_PATIENCE_NANOS = 10e9;
@@ -27,16 +34,16 @@ final class Silence {
     /** One call. Once it is judged, it knows its place among all calls and among first attempts. */
     static final class Watch {
         private final long permittedAt;
-        private final boolean firstAttempt;
+        private final Lane lane;
         private final boolean sample;
         private boolean ignored;
         private boolean sent;
         private long call = -1;
         private long first;
 
-        private Watch(long permittedAt, boolean firstAttempt, boolean sample) {
+        private Watch(long permittedAt, Lane lane, boolean sample) {
             this.permittedAt = permittedAt;
-            this.firstAttempt = firstAttempt;
+            this.lane = lane;
             this.sample = sample;
         }
 
@@ -46,6 +53,7 @@ final class Silence {
         }
     }
 
+    private final LongPredicate vouchedFor;
     private final LongConsumer onSilence;
 
     /** The calls permitted within the patience, so at most the rate's ceiling times that. */
@@ -63,15 +71,22 @@ final class Silence {
     private long unsentCalls;
 
     private long unsentFirsts;
+    /** Forward steps of orders that have had no trouble, since the last answer. */
+    private long unansweredOrders;
+
     private long silentSince = NOT_SILENT;
 
-    /** @param onSilence is told the time whenever a silence begins */
-    Silence(LongConsumer onSilence) {
+    /**
+     * @param vouchedFor is asked, with the time, whether the provider says that the operation works
+     * @param onSilence is told the time whenever a silence begins
+     */
+    Silence(LongPredicate vouchedFor, LongConsumer onSilence) {
+        this.vouchedFor = vouchedFor;
         this.onSilence = onSilence;
     }
 
     Watch watch(Lane lane, long now) {
-        var watch = new Watch(now, lane != Lane.RETRY, now >= nextSampleAt);
+        var watch = new Watch(now, lane, now >= nextSampleAt);
         if (watch.sample) {
             nextSampleAt = now + SAMPLE_NANOS;
         }
@@ -109,7 +124,7 @@ final class Silence {
         watch.ignore();
         if (watch.sent && watch.call > answeredCall) {
             unsentCalls++;
-            unsentFirsts += watch.firstAttempt ? 1 : 0;
+            unsentFirsts += watch.lane.isFirstAttempt() && watch.first > answeredFirst ? 1 : 0;
             if (!hasRunOfFirsts()) {
                 silentSince = NOT_SILENT;
             }
@@ -121,6 +136,7 @@ final class Silence {
         while (watch.call < 0) {
             judgeOldest();
         }
+        unansweredOrders = 0;
         unsentCalls = 0;
         unsentFirsts = 0;
         answeredCall = Math.max(answeredCall, watch.call);
@@ -150,13 +166,30 @@ final class Silence {
         return ended;
     }
 
+    boolean canBeExcused() {
+        return unansweredOrders < RUN_BEYOND_EXCUSE;
+    }
+
+    /** The first attempts that have had no answer failed by themselves. Returns the length of the silence that this ends, or zero. */
+    long excuse(long now) {
+        long ended = silentSince == NOT_SILENT ? 0 : now - silentSince;
+        silentSince = NOT_SILENT;
+        answeredFirst = judgedFirsts;
+        unsentFirsts = 0;
+        return ended;
+    }
+
     private void judgeOverdue(long now) {
         while (!young.isEmpty() && now - young.getFirst().permittedAt > patienceNanos) {
             judgeOldest();
         }
         if (silentSince == NOT_SILENT && hasRunOfFirsts()) {
-            silentSince = now;
-            onSilence.accept(now);
+            if (canBeExcused() && vouchedFor.test(now)) {
+                excuse(now);
+            } else {
+                silentSince = now;
+                onSilence.accept(now);
+            }
         }
     }
 
@@ -168,7 +201,8 @@ final class Silence {
         Watch watch = young.removeFirst();
         if (watch.sent && !watch.ignored) {
             judgedCalls++;
-            judgedFirsts += watch.firstAttempt ? 1 : 0;
+            judgedFirsts += watch.lane.isFirstAttempt() ? 1 : 0;
+            unansweredOrders += watch.lane == Lane.FIRST ? 1 : 0;
         }
         watch.call = judgedCalls;
         watch.first = judgedFirsts;

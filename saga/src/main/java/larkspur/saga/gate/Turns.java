@@ -3,7 +3,7 @@ package larkspur.saga.gate;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Divides a scarce rate evenly among the operations that wait for it, whichever of them asks first or most often. */
+/** Divides a scarce rate evenly among those that wait for it, whichever of them asks first or most often. */
 final class Turns {
     /** A caller that was refused asks again within 5 ms. One that stays away for this long no longer waits. */
     private static final long WAITS_FOR_NANOS = 15_000_000;
@@ -17,7 +17,7 @@ final class Turns {
         return taker;
     }
 
-    /** One operation's count of turns. */
+    /** One taker's count of turns. */
     final class Taker {
         private long taken;
         private long waitsUntil;

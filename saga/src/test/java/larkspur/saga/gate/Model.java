@@ -109,6 +109,7 @@ final class Model {
         private final double luck;
         private final int queuedAt;
         private int failures;
+        private int throttles;
         private boolean inDoubt;
         boolean answered;
 
@@ -119,7 +120,7 @@ final class Model {
     }
 
     final class Node {
-        final Gate gate = new AdaptiveGate(time::nanos, random.split(), nodes::size);
+        final Gate gate = new AdaptiveGate(time::nanos, random.split(), nodes::size, provider);
         final Map<Op, Station> stations = new EnumMap<>(Op.class);
         long answers;
 
@@ -148,6 +149,7 @@ final class Model {
         final ArrayDeque<Call> firsts = new ArrayDeque<>();
         final ArrayDeque<Call> retries = new ArrayDeque<>();
         final Node node;
+        private final ArrayDeque<Call> throttled = new ArrayDeque<>();
         private final Op op;
         private int unfinished;
         private int longestWaitMillis;
@@ -177,6 +179,7 @@ final class Model {
             if (urgent) {
                 drain(firsts, Lane.URGENT);
             }
+            drain(throttled, Lane.SECOND);
             drain(retries, Lane.RETRY);
             if (!urgent) {
                 drain(firsts, Lane.FIRST);
@@ -192,14 +195,14 @@ final class Model {
 
         private void drain(ArrayDeque<Call> queue, Lane lane) {
             while (!queue.isEmpty()) {
-                Permit permit = gated ? circuit.tryAcquire(lane) : Ungated.PERMIT;
+                Permit permit = gated ? circuit.tryAcquire(lane, queue.getFirst().throttles) : Ungated.PERMIT;
                 if (permit == null) {
                     return;
                 }
                 Call call = queue.removeFirst();
                 if (lane == Lane.RETRY) {
                     retriesSent++;
-                } else {
+                } else if (lane != Lane.SECOND) {
                     longestWaitMillis = Math.max(longestWaitMillis, time.millis() - call.queuedAt);
                 }
                 time.after(random.nextInt(5, 11), () -> send(call, permit, queue));
@@ -224,12 +227,18 @@ final class Model {
 
         private void finish(Call call, Permit permit, Result result, ArrayDeque<Call> queue) {
             permit.finish(result);
+            call.throttles = result == Result.THROTTLED ? call.throttles + 1 : 0;
             if (result == Result.ANSWERED) {
                 call.answered = true;
                 unfinished--;
                 node.next(op, call.luck);
             } else if (result == Result.THROTTLED && gated) {
-                queue.addFirst(call);
+                long waitMillis = Gate.waitMillisAfter(call.throttles);
+                if (waitMillis == 0) {
+                    queue.addFirst(call);
+                } else {
+                    time.after(waitMillis * random.nextDouble(0.6, 1), () -> throttled.addLast(call));
+                }
             } else {
                 double backOffMillis = Math.min(60_000, 1000 * Math.pow(2, call.failures++));
                 time.after(backOffMillis * random.nextDouble(0.5, 1), () -> retries.addLast(call));

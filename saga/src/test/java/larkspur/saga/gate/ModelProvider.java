@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 import larkspur.saga.gate.Gate.Result;
 
 /** A provider with latency, faults and a capacity. It collapses for 20 s after 3 s of being offered 1.5 times that. */
-final class ModelProvider {
+final class ModelProvider implements Gate.Endpoint {
     enum Op {
         AUTHORIZE(400, 2000),
         CAPTURE(150, 800),
@@ -80,6 +80,19 @@ final class ModelProvider {
                 collapsedUntil = time.second() + 20;
             }
         }
+    }
+
+    /** It is taken for an order that has no bad luck of its own. */
+    @Override
+    public void checkHealth(String operation, Consumer<Boolean> callback) {
+        requests++;
+        Fault fault = time.second() < collapsedUntil ? Fault.REFUSE : faults.of(Op.valueOf(operation), 0.999);
+        time.after(fault == Fault.HANG ? 10_000 : refusalMillis, () -> callback.accept(fault == Fault.NONE));
+    }
+
+    @Override
+    public int concurrency() {
+        return Integer.MAX_VALUE;
     }
 
     void request(Op op, double luck, Consumer<Result> reply) {

@@ -1,0 +1,260 @@
+package larkspur.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static larkspur.simulators.Provider.PAYMENT;
+import static larkspur.simulators.Provider.WAREHOUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A provider fails some orders and serves the rest. The rest must not notice. */
+class BadOrdersTest {
+    private static final int RATE = 100;
+    private static final int CUSTOMERS = 200;
+    private static final Plan PLAN = Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(2), CUSTOMERS);
+
+    /** Bad orders have this token, and a customer of their own. */
+    private static final String BAD_TOKEN = "tok_bad";
+
+    private static final String BAD_CUSTOMER = "customer-1";
+    private static final long AT_ONCE_MICROS = 500_000;
+
+    /** Answers one operation of the bad orders with 429, until it is lifted. */
+    private static final class Limiter implements Plant {
+        private final String path;
+        boolean lifted;
+
+        Limiter(String operation) {
+            this.path = "/v1/" + operation;
+        }
+
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return (request, timeout, callback) -> {
+                if (!lifted
+                        && request.path().equals(path)
+                        && new String(request.body(), UTF_8).contains('"' + BAD_CUSTOMER + '"')) {
+                    loop.execute(() -> callback.accept(HttpResponse.of(429, "text/plain", new byte[0])));
+                } else {
+                    client.send(request, timeout, callback);
+                }
+            };
+        }
+    }
+
+    /** A few connections of HTTP/1.1. A request waits for one with its time-out running. */
+    private static final class Pool implements HttpClient {
+        private static final int CONNECTIONS = 100;
+
+        private final HttpClient client;
+        private final Loop loop;
+        private final Queue<Runnable> waiting = new ArrayDeque<>();
+        private int busy;
+
+        Pool(HttpClient client, Loop loop) {
+            this.client = client;
+            this.loop = loop;
+        }
+
+        @Override
+        public int concurrency() {
+            return CONNECTIONS;
+        }
+
+        @Override
+        public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+            long deadline = loop.nanoTime() + timeout.toNanos();
+            waiting.add(() ->
+                    client.send(request, Duration.ofNanos(Math.max(1, deadline - loop.nanoTime())), result -> {
+                        busy--;
+                        startWaiting();
+                        callback.accept(result);
+                    }));
+            startWaiting();
+        }
+
+        private void startWaiting() {
+            for (; busy < CONNECTIONS && !waiting.isEmpty(); busy++) {
+                waiting.remove().run();
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"refuse, authorize, 20", "hang, authorize, 20", "refuse, reserve, 100", "refuse, capture, 20"})
+    void whenNearlyAllOrdersFailTheFewOthersSettleAtOnce(String fault, String operation, int oneIn) {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            boolean payment = !operation.equals("reserve");
+            shop.world.providers.put(
+                    payment ? PAYMENT : WAREHOUSE,
+                    "faults",
+                    "[{'fault':'%s','operation':'%s','match':'%s'}]"
+                            .formatted(fault, operation, payment ? BAD_TOKEN : Shoppers.FRAGILE_SKU));
+            assertChargedAtOnce(shop, sell(shop, 25, order -> order % oneIn != 0));
+            shop.heal();
+        });
+    }
+
+    /** Many at once use up the spare rate until the gate has told them from a provider that is full. */
+    @ParameterizedTest
+    @CsvSource({"authorize, 1, 1", "capture, 1, 1", "authorize, 24, 2", "book, 24, 2"})
+    void aFewOrdersThatAreAlwaysThrottledHoldUpNoOther(String operation, int throttled, int slack) {
+        Limiter limiter = new Limiter(operation);
+        Shop.run(PLAN, limiter, shop -> {
+            sell(shop, 8, _ -> false);
+            assertChargedWithin(slack * AT_ONCE_MICROS, shop, sell(shop, 25, order -> order < throttled));
+            assertThat(shop.backlog("stuck")).isEqualTo(operation.equals("capture") ? 0 : throttled);
+            limiter.lifted = true;
+        });
+    }
+
+    /** At first this looks like a provider that is full. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 10})
+    void whenMostOrdersAreThrottledTheOthersSoonSettleAtOnce(int oneIn) {
+        Limiter limiter = new Limiter("authorize");
+        Shop.run(PLAN, limiter, shop -> {
+            sell(shop, 15, order -> order % oneIn != 0);
+            assertChargedAtOnce(shop, sell(shop, 10, order -> order % oneIn != 0));
+            limiter.lifted = true;
+        });
+    }
+
+    @Test
+    void aHealthyOrdersVoidWaitsBehindNoBadOnes() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'hang','match':'" + BAD_TOKEN + "'}]");
+            sell(shop, 25, order -> order % 5 == 0);
+            Exchange.Builder undeliverable = shop.world.shoppers.newOrder("customer-2");
+            undeliverable
+                    .getPlaceBuilder()
+                    .getContentsBuilder()
+                    .getShipToBuilder()
+                    .setPostalCode("00000");
+            SeenOrder order = shop.ask(undeliverable).getOrders(0);
+            shop.idle(1);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold)
+                    .containsExactly("rejected", "none");
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aHealthyOrdersRetryWaitsBehindNoBadOnes() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            String bad = "{'fault':'refuse','operation':'authorize','match':'" + BAD_TOKEN + "'}";
+            shop.world.providers.put(PAYMENT, "faults", "[" + bad + "]");
+            sell(shop, 8, order -> order % 2 == 0);
+            shop.world.providers.put(PAYMENT, "faults", "[" + bad + ",{'fault':'refuse','match':'tok_once'}]");
+            Exchange.Builder once = shop.world.shoppers.newOrder("customer-2");
+            once.getPlaceBuilder().setPaymentToken("tok_once");
+            SeenOrder order = shop.ask(once).getOrders(0);
+            shop.world.simulation.runFor(Duration.ofMillis(200));
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
+
+            shop.world.providers.put(PAYMENT, "faults", "[" + bad + "]");
+            sell(shop, 2, each -> each % 2 == 0);
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aReplayOfManyOrdersThatStillFailHoldsUpNoNewOne() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','match':'" + BAD_TOKEN + "'}]");
+            sell(shop, 15, order -> order % 20 != 0);
+            shop.awaitRest();
+            shop.post("/v1/replays", "{}");
+            shop.idle(5);
+            List<Exchange> healthy = shop.place(1);
+            shop.idle(1);
+            assertChargedAtOnce(shop, healthy);
+            shop.heal();
+        });
+    }
+
+    /** The health check is wrong, so the provider is called for a while, but not for every order. */
+    @Test
+    void aProviderThatPassesItsHealthCheckAndFailsEveryOrderIsDownAfterAll() {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','match':'" + BAD_TOKEN + "'}]");
+            sell(shop, 15, _ -> true);
+            long before = shop.world.providers.callsTo(PAYMENT);
+            sell(shop, 10, _ -> true);
+            assertThat(shop.world.providers.callsTo(PAYMENT) - before).isLessThan(25);
+            assertThat(shop.get("/v1/cluster").findValues("down_operations").toString())
+                    .contains("authorize");
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aWaitForAConnectionIsNoFailureOfTheProviders() {
+        Plant pooled = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return new Pool(client, loop);
+            }
+        };
+        Shop.run(PLAN, pooled, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'slow','delay_ms':1000}]");
+            List<Exchange> orders = sell(shop, 20, _ -> false);
+            shop.awaitRest();
+            assertThat(shop.read(orders)).extracting(SeenOrder::getCharge).containsOnly("charged");
+            assertThat(shop.world.providers.calls())
+                    .noneMatch(call -> call.getOperation().equals("lookup"));
+        });
+    }
+
+    /** Returns the requests of the healthy orders. */
+    private static List<Exchange> sell(Shop shop, int seconds, IntPredicate isBad) {
+        List<Exchange> healthy = new ArrayList<>();
+        for (int number = 0; number < seconds * RATE; number++) {
+            if (isBad.test(number)) {
+                Exchange.Builder order = shop.world.shoppers.newOrder(BAD_CUSTOMER);
+                order.getPlaceBuilder().setPaymentToken(BAD_TOKEN);
+                order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0).setSku(Shoppers.FRAGILE_SKU);
+                shop.world.clients.shop(order, _ -> {});
+            } else {
+                String customer = "customer-" + (2 + number % (CUSTOMERS - 2));
+                shop.world.clients.shop(shop.world.shoppers.newOrder(customer), healthy::add);
+            }
+            shop.world.simulation.runFor(Duration.ofSeconds(1).dividedBy(RATE));
+        }
+        shop.world.simulation.runFor(Duration.ofNanos(1000 * AT_ONCE_MICROS));
+        return healthy;
+    }
+
+    private static void assertChargedAtOnce(Shop shop, List<Exchange> placings) {
+        assertChargedWithin(AT_ONCE_MICROS, shop, placings);
+    }
+
+    private static void assertChargedWithin(long micros, Shop shop, List<Exchange> placings) {
+        List<SeenOrder> orders = shop.read(placings);
+        assertThat(orders).extracting(SeenOrder::getCharge).containsOnly("charged");
+        assertThat(orders.stream()
+                        .mapToLong(order -> order.getFinalMicros() - order.getAcceptedMicros())
+                        .max()
+                        .orElseThrow())
+                .as("the longest time to settle")
+                .isLessThan(micros);
+    }
+}
