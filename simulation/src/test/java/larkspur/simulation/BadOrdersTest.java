@@ -97,7 +97,7 @@ class BadOrdersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"refuse, authorize, 20", "hang, authorize, 20", "refuse, reserve, 100", "refuse, capture, 20"})
+    @CsvSource({"refuse, authorize, 100", "hang, authorize, 100", "refuse, reserve, 100", "refuse, capture, 100"})
     void whenNearlyAllOrdersFailTheFewOthersSettleAtOnce(String fault, String operation, int oneIn) {
         Shop.run(PLAN, Plant.NONE, shop -> {
             boolean payment = !operation.equals("reserve");
@@ -188,6 +188,30 @@ class BadOrdersTest {
             shop.idle(1);
             assertChargedAtOnce(shop, healthy);
             shop.heal();
+        });
+    }
+
+    /** After a restart of all nodes, an order must be looked up before it is replayed. */
+    @ParameterizedTest
+    @ValueSource(strings = {"hang", "refuse"})
+    void aBulkReplayPassesOrdersWhoseLookUpsFail(String fault) {
+        Shop.run(PLAN, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','match':'tok_'}]");
+            List<Exchange> healthy = sell(shop, 4, order -> order % 2 == 0);
+            shop.idle(20);
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "','match':'" + BAD_TOKEN + "'}]");
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            String job =
+                    "/v1/replays/" + shop.post("/v1/replays", "{}").get("id").asString();
+            shop.idle(15);
+            assertThat(shop.read(healthy)).extracting(SeenOrder::getCharge).containsOnly("charged");
+
+            shop.heal();
+            assertThat(shop.await(job, state -> state.get("state").asString().equals("finished"))
+                            .get("done")
+                            .asInt())
+                    .isEqualTo(4 * RATE);
         });
     }
 

@@ -1,6 +1,8 @@
 package larkspur.intake.operator;
 
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -38,6 +40,8 @@ public final class BulkJobs {
      */
     private static final int ORDERS_AT_A_TIME = 16;
 
+    private static final Comparator<ByteString> BY_KEY = ByteString.unsignedLexicographicalComparator();
+
     private final Backlogs backlogs;
 
     public BulkJobs(Backlogs backlogs) {
@@ -47,6 +51,12 @@ public final class BulkJobs {
     /** What a job does with a letter, and how it counts that. It returns false if the job must wait at this letter. */
     private interface Treatment {
         boolean apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
+    }
+
+    private enum Taking {
+        DONE,
+        REFUSED,
+        AWAITS_LOOK_UP
     }
 
     public static Reply.Builder start(Transaction tx, Request request) {
@@ -119,6 +129,10 @@ public final class BulkJobs {
      * whole step, so the job then goes one at a time, and refuses that order without reading it.
      */
     public boolean advance(Transactions store) {
+        return advanceInOrder(store) || advanceAhead(store);
+    }
+
+    private boolean advanceInOrder(Transactions store) {
         return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, BulkJobs::take))
                 .or(() -> store.attempt(tx -> advance(tx, 1, BulkJobs::take)))
                 .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> {
@@ -128,13 +142,61 @@ public final class BulkJobs {
                 .orElse(false);
     }
 
+    /**
+     * One order whose look-up never ends must not hold up those after it. So a job that waits at such an order goes round and round
+     * the later letters, and takes those that it can. The rest are counted when the cursor gets to them.
+     */
+    private boolean advanceAhead(Transactions store) {
+        return store.attempt(tx -> advanceAhead(tx, ORDERS_AT_A_TIME, true))
+                .or(() -> store.attempt(tx -> advanceAhead(tx, 1, true)))
+                .or(() -> store.attempt(tx -> advanceAhead(tx, 1, false)))
+                .orElse(false);
+    }
+
+    private boolean advanceAhead(Transaction tx, int most, boolean taking) {
+        JobBook before = book(tx);
+        if (before.getEntriesList().stream().noneMatch(BulkJobs::isRunning)) {
+            return false;
+        }
+        JobBook.Builder book = before.toBuilder();
+        boolean tookAny = false;
+        for (JobBook.Entry.Builder entry : book.getEntriesBuilderList()) {
+            Job.Builder job = entry.getJobBuilder();
+            int limit = (int) Math.min(most, roomFor(tx, entry));
+            if (limit <= 0 || tookAny) {
+                continue;
+            }
+            long done = job.getDone();
+            ByteString from = Collections.max(List.of(entry.getCursor(), entry.getAhead()), BY_KEY);
+            List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), from, limit);
+            for (DeadLetters.Filed letter : letters) {
+                if (taking && !hasTakenAll(job) && isFor(entry, letter)) {
+                    var _ = tryTake(tx, entry, letter);
+                }
+            }
+            entry.setAhead(
+                    letters.size() < limit
+                            ? ByteString.EMPTY
+                            : Bytes.next(letters.getLast().key()));
+            tookAny = job.getDone() > done;
+        }
+        if (!book.build().equals(before)) {
+            Tables.JOB_BOOK.set(tx, book.build());
+        }
+        return tookAny;
+    }
+
+    private long roomFor(Transaction tx, JobBook.EntryOrBuilder entry) {
+        return isRunning(entry)
+                ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb())
+                : 0;
+    }
+
     private boolean advance(Transaction tx, int most, Treatment treatment) {
         JobBook book = book(tx);
         for (int index = 0; index < book.getEntriesCount(); index++) {
             JobBook.Entry entry = book.getEntries(index);
-            long room = isRunning(entry)
-                    ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb())
-                    : 0;
+            long room = roomFor(tx, entry);
             if (room > 0) {
                 JobBook.Entry next = advance(tx, entry, (int) Math.min(room, most), treatment);
                 if (!next.equals(entry)) {
@@ -168,30 +230,41 @@ public final class BulkJobs {
         return next.build();
     }
 
-    /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
     private static boolean take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
+        Taking taking = tryTake(tx, entry, letter);
+        if (taking == Taking.REFUSED) {
+            refuse(entry.getJobBuilder());
+        }
+        return taking != Taking.AWAITS_LOOK_UP;
+    }
+
+    /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
+    private static Taking tryTake(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
         Job.Builder job = entry.getJobBuilder();
         Verb verb = job.getSpec().getVerb();
         StoredOrder order = StoredOrder.get(tx, letter.order());
         // Those behind the cursor have been counted as refused.
         long letters = DeadLetters.of(order, job.getSpec().getFilter()).stream()
-                .filter(each -> each.row().getNumber() <= entry.getLastNumber() && !cameTooLate(entry, each))
-                .filter(each -> ByteString.unsignedLexicographicalComparator().compare(each.key(), letter.key()) >= 0)
+                .filter(each -> isFor(entry, each))
+                .filter(each -> BY_KEY.compare(each.key(), entry.getCursor()) >= 0)
                 .count();
         if (letters == 0) {
-            return true;
+            return Taking.DONE;
         }
         if (Reconciler.check(order)) {
-            return false;
+            return Taking.AWAITS_LOOK_UP;
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
-        if (!dropsUnseen && Interventions.apply(verb, order).isEmpty()) {
-            job.setDone(job.getDone() + letters);
-        } else {
-            refuse(job);
+        if (dropsUnseen || Interventions.apply(verb, order).isPresent()) {
+            return Taking.REFUSED;
         }
-        return true;
+        job.setDone(job.getDone() + letters);
+        return Taking.DONE;
+    }
+
+    private static boolean isFor(JobBook.EntryOrBuilder entry, DeadLetters.Filed letter) {
+        return letter.row().getNumber() <= entry.getLastNumber() && !cameTooLate(entry, letter);
     }
 
     /** A shard that missed the job's start has no number from that moment, and goes by the time. */
@@ -207,7 +280,7 @@ public final class BulkJobs {
         job.setRefused(job.getRefused() + 1);
     }
 
-    private static boolean isRunning(JobBook.Entry entry) {
+    private static boolean isRunning(JobBook.EntryOrBuilder entry) {
         return entry.getJob().getState() == Job.State.RUNNING;
     }
 
