@@ -20,6 +20,7 @@ final class Checks {
 
     static void requireHttp(String option, URI url) {
         require(url.getUserInfo() == null, "%s: a URL must not hold a user name or password", option);
+        require(url.getRawQuery() == null, "%s: a URL must not have a query, which would not be sent", option);
         require(Urls.isHttp(url), "%s: '%s' is not a URL such as http://10.0.0.1:8080", option, url);
     }
 

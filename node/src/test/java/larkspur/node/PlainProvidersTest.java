@@ -21,6 +21,13 @@ class PlainProvidersTest {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void aQueryIsRefusedWithoutBeingQuoted() {
+        assertThatThrownBy(() -> Checks.requireHttp("--payment-url", URI.create("https://pay?key=sesame")))
+                .hasMessageContaining("query")
+                .hasMessageNotContaining("sesame");
+    }
+
     private static void check(String url, String... options) {
         CommandLine.populateCommand(new TlsOptions(), options).checkProvider("--payment-url", URI.create(url));
     }

@@ -12,11 +12,22 @@ import io.netty.handler.codec.http2.Http2Headers;
 final class HeadDecoder extends DefaultHttp2HeadersDecoder {
     private static final long NONE = 0;
 
+    /**
+     * A head over the limit must still be decoded, or HPACK's table would be out of step. So it gets a 431, and costs no other request
+     * its connection, only if it may be collected in full. This is more than the usual proxies pass on.
+     */
+    private static final int MOST_COLLECTED_BYTES = 256 << 10;
+
     private final Head head = new Head();
     private long lastReferences = NONE;
 
     HeadDecoder(int maxHeadBytes) {
         super(true, maxHeadBytes);
+    }
+
+    @Override
+    public long maxHeaderListSizeGoAway() {
+        return MOST_COLLECTED_BYTES;
     }
 
     @Override

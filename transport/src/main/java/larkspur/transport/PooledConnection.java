@@ -27,7 +27,7 @@ final class PooledConnection {
     private final ConnectionPool pool;
     private @Nullable Outflow outflow;
     private @Nullable ClientConnection wire;
-    /** Null if TLS chose the protocol, or has yet to. */
+    /** Null if TLS chose HTTP/2, or has yet to choose. */
     private @Nullable Protocol tried;
 
     private boolean ready;
@@ -187,7 +187,8 @@ final class PooledConnection {
         if (ApplicationProtocolNames.HTTP_2.equals(negotiated)) {
             install(channel, Protocol.HTTP2);
         } else if (ApplicationProtocolNames.HTTP_1_1.equals(negotiated)) {
-            install(channel, Protocol.HTTP1);
+            // Under TLS 1.3 a server refuses a client only after the handshake, so a request without effect goes first.
+            speak(channel, address.protocol() == Protocol.HTTP1 ? Protocol.HTTP1 : Protocol.TRY_HTTP1);
         } else {
             speak(channel, address.protocol());
         }

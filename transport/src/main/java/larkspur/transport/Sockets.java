@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,12 +104,12 @@ final class Sockets {
                 .maxMessagesPerRead(mostInATurn / mostBytes);
     }
 
-    /** Peers come and go, so a broken socket is no news. Nor is a caller's failed handshake, of which the caller is told. */
+    /** Peers come and go, so a broken socket is no news. Nor is a caller's handshake that failed, or that there was no room for. */
     static void closeOnError(ChannelHandlerContext ctx, Throwable cause) {
         Optional<String> trouble = TlsTrouble.of(cause);
         if (trouble.isPresent()) {
             LOG.debug("Closing the connection with {}: {}", ctx.channel().remoteAddress(), trouble.get());
-        } else if (!(cause instanceof IOException)) {
+        } else if (!(cause instanceof IOException || cause.getCause() instanceof RejectedExecutionException)) {
             LOG.warn("Closing the connection with {}", ctx.channel().remoteAddress(), cause);
         }
         ctx.close();

@@ -17,12 +17,21 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.handler.ssl.SupportedCipherSuiteFilter;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 
 /**
  * How TLS is set up, and put on a channel. It goes between the socket and the {@link Outflow}, so a tick's frames are encrypted as
@@ -31,6 +40,20 @@ import javax.net.ssl.SSLException;
 final class Tls {
     /** A record of the handshake, in any version since SSL 3. */
     private static final short HANDSHAKE_RECORD = 0x1603;
+
+    private static final Pattern SHORT_NAME = Pattern.compile("\\p{Alpha}([\\p{Alnum}-]{0,61}\\p{Alnum})?");
+
+    /** Several seconds' work. A caller beyond it is turned away. */
+    private static final int MOST_WAITING_HANDSHAKES = 4096;
+
+    /** Anybody can start a handshake, and each takes a millisecond or so of arithmetic, which must not be the loop's. */
+    static final Executor CALLERS_HANDSHAKES = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(MOST_WAITING_HANDSHAKES),
+            new DefaultThreadFactory("handshakes", true));
 
     private Tls() {}
 
@@ -77,8 +100,15 @@ final class Tls {
 
     /** Like the next two, call it once the channel has its outflow. The server's certificate must name this host. */
     static void dial(SslContext context, Channel channel, InetSocketAddress server) {
-        channel.pipeline()
-                .addFirst(untimed(context.newHandler(channel.alloc(), server.getHostString(), server.getPort())));
+        String host = server.getHostString();
+        SslHandler handler = context.newHandler(channel.alloc(), host, server.getPort());
+        // The JDK names the host only if it has a dot, and a server with several certificates needs the name.
+        if (SHORT_NAME.matcher(host).matches()) {
+            SSLParameters parameters = handler.engine().getSSLParameters();
+            parameters.setServerNames(List.of(new SNIHostName(host)));
+            handler.engine().setSSLParameters(parameters);
+        }
+        channel.pipeline().addFirst(untimed(handler));
     }
 
     static void accept(SslContext context, Channel channel) {
@@ -90,7 +120,7 @@ final class Tls {
         channel.pipeline().addFirst(new OptionalSslHandler(context) {
             @Override
             protected SslHandler newSslHandler(ChannelHandlerContext ctx, SslContext context) {
-                return untimed(super.newSslHandler(ctx, context));
+                return untimed(context.newHandler(ctx.alloc(), CALLERS_HANDSHAKES));
             }
         });
     }

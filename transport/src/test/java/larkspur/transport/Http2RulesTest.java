@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -110,6 +111,26 @@ class Http2RulesTest {
             client.roundTrip();
             assertThat(client.count(Frames.RST_STREAM)).isOne();
             assertThat(client.count(Frames.GOAWAY)).isZero();
+        }
+    }
+
+    /** Section 10.5.1. */
+    @Test
+    void aHeadOfManyFramesEndsOnlyItsRequest() throws IOException {
+        byte[] fields = new byte[Http2Writer.MAX_FRAME_BYTES];
+        Arrays.fill(fields, Frames.ACCEPT_ENCODING);
+        try (Socket socket = Rig.connect(rig.serve(Rig::echo).address().getPort())) {
+            Frames client = new Frames(socket);
+            client.writePreface();
+            client.write(Frames.HEADERS, Frames.LAST, 1, Frames.GET_ROOT);
+            for (int frame = 1; frame <= 8; frame++) {
+                client.write(Http2FrameTypes.CONTINUATION, frame == 8 ? Frames.HEAD_ONLY : 0, 1, fields);
+            }
+            client.write(Frames.HEADERS, Frames.WHOLE_REQUEST, 3, Frames.GET_ROOT);
+
+            assertThat(client.await(Frames.DATA)).isOne();
+            assertThat(new String(client.payload, US_ASCII)).contains(Unreadable.HEAD_TOO_LARGE.cause());
+            assertThat(client.await(Frames.DATA)).isEqualTo(3);
         }
     }
 

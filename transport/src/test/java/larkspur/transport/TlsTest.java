@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.Level;
@@ -12,7 +13,9 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
 import ch.qos.logback.core.AppenderBase;
 import com.google.protobuf.StringValue;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.JdkSslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -186,6 +189,49 @@ class TlsTest {
                     .contains(" 426 ", "speaks only TLS");
         }
         assertThat(call(url(rig.serve(Rig::echo)), trust()).toString()).contains("it does not speak TLS");
+    }
+
+    @Test
+    void aCallersHandshakeWaitsOffTheLoop() {
+        URI url = url(serve("good"));
+        HttpClient known = new Http2Client(rig.loop, url, trust());
+        assertThat(rig.send(known, GET, Rig.PATIENCE).join()).isInstanceOf(HttpResponse.class);
+        CompletableFuture<Void> busy = new CompletableFuture<>();
+        Tls.CALLERS_HANDSHAKES.execute(busy::join);
+        try {
+            assertThat(rig.send(new Http2Client(rig.loop, url, trust()), GET, Duration.ofSeconds(1))
+                            .join())
+                    .isInstanceOf(HttpClient.NotSent.class);
+            assertThat(rig.send(known, GET, Rig.PATIENCE).join()).isInstanceOf(HttpResponse.class);
+        } finally {
+            busy.complete(null);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"payment, true", "payment.test, true", "127.0.0.1, false", "::1, false"})
+    void aHostNameIsSentInTheHandshakeEvenWithoutADot(String host, boolean sent) {
+        EmbeddedChannel channel = new EmbeddedChannel();
+        Tls.dial(trust().context(), channel, InetSocketAddress.createUnresolved(host, 443));
+        ByteBuf hello = channel.readOutbound();
+        assertThat(hello.toString(ISO_8859_1).contains(host)).isEqualTo(sent);
+        hello.release();
+    }
+
+    @Test
+    void aServerOfHttp1ThatWantsAClientsCertificateIsSentNoCall() throws Exception {
+        var sockets =
+                ((JdkSslContext) identity("good").acceptingPeers).context().getServerSocketFactory();
+        try (ServerSocket listener = sockets.createServerSocket(0, 1, Rig.ANY_PORT.getAddress())) {
+            URI url = URI.create("https://" + HOST + ":" + listener.getLocalPort());
+            var result = rig.send(new Http2Client(rig.loop, url, trust()), GET, Rig.PATIENCE);
+            try (SSLSocket socket = (SSLSocket) listener.accept()) {
+                socket.setNeedClientAuth(true);
+                socket.setHandshakeApplicationProtocolSelector((_, _) -> "http/1.1");
+                assertThat(catchIOException(socket::startHandshake)).isNotNull();
+                assertThat(result.join()).isInstanceOf(HttpClient.NotSent.class);
+            }
+        }
     }
 
     @Test
