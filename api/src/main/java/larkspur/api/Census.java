@@ -118,7 +118,10 @@ final class Census {
         map.writeNode(json, node);
         json.writeBooleanProperty("up", up)
                 .writeBooleanProperty(
-                        "ready", up && report.getReplicasList().stream().allMatch(NodeReport.Replica::getReady));
+                        "ready",
+                        up
+                                && report.getDoubt().isEmpty()
+                                && report.getReplicasList().stream().allMatch(NodeReport.Replica::getReady));
         Json.objects(json, "replicas", report.getReplicasList(), Census::writeReplica);
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         Json.text(json, "feed_trouble", report.getFeedTrouble());

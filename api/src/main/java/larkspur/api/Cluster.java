@@ -44,8 +44,11 @@ public interface Cluster {
     /** Asks a node about itself; empty if it doesn't answer within a second. */
     void report(int node, Consumer<Optional<NodeReport>> callback);
 
-    /** Sets what the API itself tells of this node in its reports. */
+    /** Adds to what this node tells of itself in its reports. */
     void addToReports(Consumer<NodeReport.Builder> part);
+
+    /** Why no request that this node takes can succeed now, if none can. */
+    Optional<String> whyUseless();
 
     Topology topology();
 

@@ -35,6 +35,10 @@ final class ClusterEndpoints {
     }
 
     Runnable health(Call call) {
+        return () -> cluster.whyUseless().ifPresentOrElse(why -> call.fail(Problem.unavailable(why)), liveness(call));
+    }
+
+    Runnable liveness(Call call) {
         return () -> call.ok(json -> json.writeStringProperty("status", "ok"));
     }
 
@@ -59,7 +63,10 @@ final class ClusterEndpoints {
                                 ? ""
                                 : " (waiting for nodes " + replica.getWaitingForList() + ")"))
                 .toList();
-        if (behind.isEmpty()) {
+        if (!report.get().getDoubt().isEmpty()
+                && (behind.isEmpty() || report.get().getRebuilding())) {
+            call.fail(Problem.unavailable(report.get().getDoubt()));
+        } else if (behind.isEmpty()) {
             call.ok(json -> json.writeStringProperty("status", "ready"));
         } else {
             call.fail(Problem.unavailable("These replicas have not caught up: " + String.join(", ", behind) + "."));

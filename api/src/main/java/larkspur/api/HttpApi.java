@@ -32,7 +32,8 @@ public final class HttpApi implements HttpHandler {
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
-    private final Guard guard;
+    private final InstantSource clock;
+    private Guard guard;
     private final RandomGenerator random;
     private final RequestMetrics metrics;
     private final Router router;
@@ -46,6 +47,7 @@ public final class HttpApi implements HttpHandler {
             InstantSource clock,
             RandomGenerator random,
             PrometheusMeterRegistry registry) {
+        this.clock = clock;
         this.guard = new Guard(keys, clock);
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
@@ -84,6 +86,7 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/nodes/{id}/resume", OPERATOR, fleet.acting(Topology.Action.RESUME)),
                 post("/v1/nodes/{id}/gone", OPERATOR, fleet.acting(Topology.Action.DECLARE_GONE)),
                 get("/v1/topology", EITHER_KEY, nodes::topology),
+                get("/livez", ANYONE, nodes::liveness),
                 get("/healthz", ANYONE, nodes::health),
                 get("/readyz", ANYONE, nodes::readiness),
                 get("/metrics", ANYONE, call -> () -> call.respond(metrics.scrape())),
@@ -98,6 +101,11 @@ public final class HttpApi implements HttpHandler {
             routes.add(post(jobs.path + "/{id}/stop", OPERATOR, jobs::stop));
         }
         this.router = new Router(routes);
+    }
+
+    /** Call it on the loop. */
+    public void replaceKeys(Keys keys) {
+        guard = new Guard(keys, clock);
     }
 
     @Override

@@ -85,7 +85,10 @@ final class MapView {
     }
 
     private Condition condition(Topology.Group group) {
-        if (copiesAmong(group.voters()) >= group.target().size()) {
+        // With no node to take its place, a node that is gone leaves the target short.
+        boolean shortened = group.target().size() == 2
+                && map.nodes().stream().anyMatch(node -> node.state() == Topology.State.GONE);
+        if (!shortened && copiesAmong(group.voters()) >= group.target().size()) {
             return group.moving() ? Condition.MOVING : Condition.SETTLED;
         }
         return group.moving() ? Condition.REPAIRING : Condition.DEGRADED;

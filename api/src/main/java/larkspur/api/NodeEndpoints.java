@@ -36,7 +36,8 @@ final class NodeEndpoints {
             case Topology.Refused(String reason) -> call.fail(new Problem(409, "unsafe", reason));
             case Topology.NoAnswer _ ->
                 call.fail(Problem.unavailable(
-                        "The directory did not answer, and may have acted. Send the request again."));
+                        "The directory did not answer, and may have acted. Send the request again. If it stays silent, it lacks a majority:"
+                                + " start the nodes that are down, on an empty disk under the same URL if need be."));
         }
     }
 }

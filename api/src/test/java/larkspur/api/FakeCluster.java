@@ -113,6 +113,11 @@ final class FakeCluster implements Cluster {
     }
 
     @Override
+    public Optional<String> whyUseless() {
+        return Optional.empty();
+    }
+
+    @Override
     public Topology topology() {
         return new Topology(
                 7,

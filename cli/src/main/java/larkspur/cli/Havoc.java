@@ -133,7 +133,7 @@ record Havoc(LocalCluster cluster, Fleet fleet, Cables cables) {
             });
             fleet.await(
                     "node " + forgetful + " to start",
-                    () -> Api.isOk(cluster.node(forgetful).url().resolve("/healthz")));
+                    () -> Api.isOk(cluster.node(forgetful).url().resolve("/livez")));
             fleet.pause(WITHOUT_WITNESS);
         });
     }

@@ -88,6 +88,8 @@ public final class Larkspur {
     private Larkspur() {}
 
     public static void main(String[] args) {
+        // Numbers go into files' names and contents, and some languages have digits of their own.
+        Locale.setDefault(Locale.ROOT);
         // The JVM would keep a name's addresses for 30 s after it has moved. It reads these once, before its first
         // look-up.
         Security.setProperty("networkaddress.cache.ttl", "1");

@@ -266,7 +266,7 @@ final class LocalCluster {
     }
 
     private Optional<String> silence(int id) {
-        return Api.isOk(plan.url(id).resolve("/healthz"), trust())
+        return Api.isOk(plan.url(id).resolve("/livez"), trust())
                 ? Optional.empty()
                 : Optional.of("the node at " + plan.url(id) + " does not answer");
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,25 @@ import tools.jackson.databind.JsonNode;
 class MembershipIT {
     @TempDir
     Path dir;
+
+    @Test
+    void aNodeThatJoinedTakesNewKeysFromAFounderThatStartsLater() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s")) {
+            cluster.run("up", "--nodes=4").succeeded();
+            cluster.run("down").succeeded();
+            String old = cluster.file().path("operator_key").asString();
+            Files.writeString(
+                    Secrets.file(dir), Files.readString(Secrets.file(dir)).replace(old, "a-new-key"));
+            URI roll = cluster.url(3).resolve("/v1/nodes");
+            Predicate<String> admits =
+                    key -> new Api(List.of(), key, cluster.trust()).peek(roll).isPresent();
+            cluster.startByHand(3);
+            await().atMost(Run.PATIENCE).until(() -> admits.test(old));
+            cluster.startByHand(0);
+            await().atMost(Run.PATIENCE).until(() -> admits.test("a-new-key"));
+            assertThat(admits.test(old)).isFalse();
+        }
+    }
 
     @Test
     void aClusterGrowsToFiveAndShrinksAgainUnderLoadOverTls() throws Exception {

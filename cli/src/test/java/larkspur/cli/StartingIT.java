@@ -104,7 +104,7 @@ class StartingIT {
             cluster.run("down").succeeded();
             Files.delete(data(cluster, 0).resolve("regions"));
             start(cluster, 0, twoRegions);
-            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/healthz")));
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/livez")));
             cluster.startByHand(1);
             cluster.startByHand(2);
             Path log = Path.of(cluster.node(1).path("log").asString());
@@ -152,7 +152,7 @@ class StartingIT {
             Process byHand = withOpenUmask(node(cluster, 0, option -> option))
                     .redirectError(ProcessBuilder.Redirect.DISCARD)
                     .start();
-            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/healthz")));
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(0).resolve("/livez")));
             await().atMost(Run.PATIENCE)
                     .until(() -> openToOthers(archive).stream().noneMatch(path -> archive.equals(path.getParent())));
             byHand.destroyForcibly().waitFor();
@@ -168,7 +168,7 @@ class StartingIT {
     private static void requireRefusal(TestCluster cluster, UnaryOperator<String> edit, String words) throws Exception {
         Process process = start(cluster, 0, edit);
         await().atMost(Run.PATIENCE)
-                .until(() -> !process.isAlive() || Api.isOk(cluster.url(0).resolve("/healthz")));
+                .until(() -> !process.isAlive() || Api.isOk(cluster.url(0).resolve("/livez")));
         assertThat(process.isAlive()).as("the node runs").isFalse();
         assertThat(process.exitValue()).isEqualTo(2);
         assertThat(Path.of(cluster.node(0).path("log").asString())).content().contains(words, "--payment-url");

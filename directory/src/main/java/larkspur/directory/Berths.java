@@ -57,11 +57,9 @@ public final class Berths {
                 .addAllDropped(dropped);
     }
 
-    /** A change under the latest plan bars older ones. A group that is on target makes none, and is taken at its word. */
+    /** A change under the latest plan bars older ones. A group that has none to make repeats its members. */
     private static List<Integer> stillDropped(Berth berth) {
-        return berth.getRecorded().getPlan() < berth.getPlan() && !isOnTarget(berth)
-                ? berth.getDroppedList()
-                : List.of();
+        return berth.getRecorded().getPlan() < berth.getPlan() ? berth.getDroppedList() : List.of();
     }
 
     public static boolean isOnTarget(Berth berth) {
@@ -72,6 +70,11 @@ public final class Berths {
     }
 
     static Assignment assignmentOf(Berth berth) {
-        return new Assignment(berth.getTargetList(), berth.getPlan(), berth.getRecorded());
+        return new Assignment(
+                berth.getTargetList(),
+                berth.getPlan(),
+                berth.getRecorded(),
+                !stillDropped(berth).isEmpty(),
+                berth.getStarted());
     }
 }

@@ -27,6 +27,7 @@ final class Commands {
             case DRAIN -> change(atlas, command.getDrain(), Seat.State.DRAINING);
             case RESUME -> change(atlas, command.getResume(), Seat.State.ACTIVE);
             case DECLARE_GONE -> change(atlas, command.getDeclareGone(), Seat.State.GONE);
+            case REFRESH -> new Granted(atlas.seats().getFirst());
             case KIND_NOT_SET -> new Refused("The directory's leader doesn't know this command. Upgrade it first.");
         };
     }

@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 import larkspur.directory.v1.Briefing;
 import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.Heartbeat;
+import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Seat;
 import larkspur.directory.v1.Stamp;
 import larkspur.platform.Loop;
@@ -111,6 +112,12 @@ final class Courier {
                 message.setFormat(FORMAT).setStamp(stamps.get()).build());
     }
 
+    private boolean hasMoved() {
+        Profile own = heartbeats.get().getProfile();
+        return atlas.seats().stream()
+                .noneMatch(seat -> seat.getProfile().getPeer().equals(own.getPeer()));
+    }
+
     private void step() {
         askedInThisStep.clear();
         if (loop.nanoTime() - dueNanos >= 0) {
@@ -118,6 +125,15 @@ final class Courier {
                     + heartbeatPeriod(atlas).minus(STEP.dividedBy(2)).toNanos();
             if (!answered) {
                 leader = null;
+            }
+            if (leader == null && hasMoved()) {
+                // The founders' addresses come from the options, so they are the one place where nodes that have moved
+                // can meet.
+                atlas.seats().stream()
+                        .limit(atlas.founding().founders().size())
+                        .filter(seat -> seat.getState() != Seat.State.GONE)
+                        .limit(Founding.COPIES)
+                        .forEach(seat -> ask(seat.getNode()));
             }
             answered = false;
             beat(contact());

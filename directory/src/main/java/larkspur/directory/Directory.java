@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
     public static final GroupId GROUP = new GroupId("directory", 0);
 
+    private static final int HEARTBEATS_IN_TOUCH = 5;
+
     static final String NO_CLUSTER =
             "This node's data folder belongs to no cluster, and no node of one has answered. If the"
                     + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
@@ -51,6 +53,8 @@ public final class Directory {
     private final Stores stores;
     private final Atlas atlas;
     private final Vetting vetting;
+    private final Addresses addresses;
+    private final Rebuilding rebuilding;
     private final Courier courier;
     private final Petitions petitions;
     private final Inquiry inquiry;
@@ -61,6 +65,7 @@ public final class Directory {
         throw new IllegalStateException(reason);
     };
     private @Nullable Keeper keeper;
+    private @Nullable Long heardNanos;
 
     /** Reads the node's last map. */
     public Directory(Founding founding, Resident self, Stores stores) {
@@ -70,6 +75,8 @@ public final class Directory {
         News stored = MapFile.load(self.disk());
         atlas.identify(stored.getCluster());
         atlas.apply(stored);
+        this.rebuilding = new Rebuilding(self.disk(), !atlas.hasCluster());
+        this.addresses = new Addresses(self.loop(), atlas);
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
         this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, vetting::stamp, this::heartbeat);
         this.petitions = new Petitions(self.loop(), self.random(), atlas, courier);
@@ -104,19 +111,63 @@ public final class Directory {
         return vetting.isConfirmed();
     }
 
-    /** Why this node can't know that it holds all the replicas that it should. */
+    /** Why this node lacks replicas that it should hold, or can't know that it doesn't. */
     public Optional<String> doubt() {
+        if (!atlas.hasCluster()) {
+            return Optional.of(NO_CLUSTER);
+        }
+        List<GroupId> lost = stores.status().stream()
+                .filter(replica -> atlas.berth(replica.id()).getStarted()
+                        && replica.commitIndex() == 0
+                        && !replica.ready()
+                        && replica.leadership() == null
+                        && replica.waitingFor().isEmpty()
+                        && Berths.isOnTarget(atlas.berth(replica.id())))
+                .map(Stores.ReplicaStatus::id)
+                .toList();
+        if (!lost.isEmpty()) {
+            return Optional.of(
+                    "The groups " + lost
+                            + " have held data, and all their nodes are on empty folders. Put any of those nodes' folders back.");
+        }
         return isConfirmed()
                 ? Optional.empty()
-                : Optional.of(
-                        atlas.hasCluster()
-                                ? "Since it started, this node has heard from nobody whose map is known to be current."
-                                : NO_CLUSTER);
+                : Optional.of("Since it started, this node has heard from nobody whose map is known to be current.");
     }
 
     /** This node's map, which changes in place. */
     public Atlas atlas() {
         return atlas;
+    }
+
+    /** Whether it began on an empty folder, and may still lack what it once acknowledged. */
+    public boolean isRebuilding() {
+        return rebuilding.isMarked();
+    }
+
+    /** Whether another node of its cluster has answered or called within the last few heartbeats. */
+    public boolean isInTouch() {
+        return atlas.hasCluster()
+                && heardNanos != null
+                && self.loop().nanoTime() - heardNanos
+                        < Courier.heartbeatPeriod(atlas)
+                                .multipliedBy(HEARTBEATS_IN_TOUCH)
+                                .toNanos();
+    }
+
+    /** Where a node is reached, as HOST:PORT, or null if that is unknown. */
+    public @Nullable String peerAddress(int node) {
+        return addresses.of(node);
+    }
+
+    /** Takes a node's own word for where it is reached. */
+    public void locate(int node, String peer) {
+        addresses.hear(node, peer);
+    }
+
+    /** Runs the task once this node's map is current, or after two seconds if the directory doesn't answer. */
+    public void refresh(Runnable then) {
+        petitions.submit(Command.newBuilder().setRefresh(true), _ -> then.run());
     }
 
     /** Calls back once, within some seconds. */
@@ -138,6 +189,10 @@ public final class Directory {
     private void adopt(News news) {
 
         History history = atlas.history();
+        // Any node may be the one that gives the map to a trio with empty disks.
+        boolean anyStarted = news.getBerthsList().stream()
+                .anyMatch(berth ->
+                        berth.getStarted() && !atlas.berth(Berths.idOf(berth)).getStarted());
         boolean applied = atlas.apply(news);
         // An id comes only with the whole of the sender's map.
         boolean identified = atlas.version() >= news.getVersion() && atlas.identify(news.getCluster());
@@ -149,6 +204,7 @@ public final class Directory {
                 .toList();
         // A replica may be deleted only once the map that says where it went will outlast a crash.
         if (identified
+                || anyStarted
                 || news.getErasCount() > 0
                 || news.getSeatsCount() > 0
                 || changed.stream().anyMatch(this::concernsThisNode)) {
@@ -213,13 +269,20 @@ public final class Directory {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setProfile(self.profile())
                 .setShortOfDisk(self.shortOfDisk().getAsBoolean());
-        for (Stores.ReplicaStatus replica : stores.status()) {
-            if (Memberships.isLater(replica.members(), atlas.berth(replica.id()).getRecorded())) {
+        List<Stores.ReplicaStatus> replicas = stores.status();
+        if (isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
+            rebuilding.end();
+        }
+        for (Stores.ReplicaStatus replica : replicas) {
+            Berth berth = atlas.berth(replica.id());
+            boolean started = replica.commitIndex() > 0 && !replica.id().equals(GROUP);
+            if (Memberships.isLater(replica.members(), berth.getRecorded()) || (started && !berth.getStarted())) {
                 heartbeat
                         .addReportsBuilder()
                         .setService(replica.id().name())
                         .setShard(replica.id().shard())
-                        .setCommitted(replica.members());
+                        .setCommitted(replica.members())
+                        .setStarted(started);
             }
         }
         return heartbeat.build();
@@ -301,9 +364,13 @@ public final class Directory {
     }
 
     private void act(int from, long version, DirectoryMessage message) {
+        if (from != self.node()) {
+            heardNanos = self.loop().nanoTime();
+        }
         Keeper leading = leading();
         switch (message.getKindCase()) {
             case HEARTBEAT -> {
+                addresses.hear(from, message.getHeartbeat().getProfile().getPeer());
                 if (leading != null && version <= atlas.version()) {
                     leading.hear(from, version, message.getHeartbeat());
                 }
@@ -312,7 +379,10 @@ public final class Directory {
                     courier.ask(from);
                 }
             }
-            case BRIEFING -> courier.briefed(from, version, message.getBriefing());
+            case BRIEFING -> {
+                addresses.hearOf(message.getBriefing().getMovedMap());
+                courier.briefed(from, version, message.getBriefing());
+            }
             case COMMAND -> {
                 if (leading == null) {
                     brief(from, version);
@@ -345,7 +415,8 @@ public final class Directory {
 
     /** Only the directory's replicas name a leader, so that an old rumour can't go round for ever. */
     private void brief(int node, long since) {
-        Briefing.Builder briefing = Briefing.newBuilder().setNews(atlas.since(since));
+        Briefing.Builder briefing =
+                Briefing.newBuilder().setNews(atlas.since(since)).putAllMoved(addresses.toPassOn());
         Stores.Leadership leadership = stores.leadership(GROUP);
         if (leadership != null) {
             briefing.setLeader(leadership.node());

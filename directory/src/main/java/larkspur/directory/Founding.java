@@ -3,6 +3,7 @@ package larkspur.directory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -24,8 +25,12 @@ public record Founding(
 
     /** Nodes that differ in this would look for an order in different places. */
     public String fingerprint() {
-        return "trios 2: %d founders, %d shards, services %s"
-                .formatted(founders.size(), shards, new TreeMap<>(serviceNodes));
+        return String.format(
+                Locale.ROOT,
+                "trios 2: %d founders, %d shards, services %s",
+                founders.size(),
+                shards,
+                new TreeMap<>(serviceNodes));
     }
 
     /** The services that a founder has been given. */

@@ -96,8 +96,12 @@ final class Keeper implements Store.Leader {
                 .build());
         for (Heartbeat.Report report : heartbeat.getReportsList()) {
             Berth berth = atlas.berth(new GroupId(report.getService(), report.getShard()));
+            Berth.Builder reported = berth.toBuilder().setStarted(berth.getStarted() || report.getStarted());
             if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
-                ledger.put(berth.toBuilder().setRecorded(report.getCommitted()));
+                reported.setRecorded(report.getCommitted());
+            }
+            if (!reported.build().equals(berth)) {
+                ledger.put(reported);
             }
         }
     }

@@ -107,15 +107,24 @@ final class Mover {
         if (coming.isEmpty()) {
             return next.getFirst() == berth.getTarget(0) || newLeaders.add(next.getFirst());
         }
+        if (awaitsAbsentVoter(berth, next) && !needsRepair(berth)) {
+            return false;
+        }
         int most = needsRepair(berth) ? MOST_REPAIRS_AT_ONCE : 1;
         return sending.getOrDefault(source(berth), 0) < most
                 && coming.stream().allMatch(node -> present.test(node) && receiving.getOrDefault(node, 0) < most);
     }
 
-    /** A move that can't go on, for want of a majority or of its receiver, takes no turn from the others. */
+    /** A new replica's start gate waits for every member, and a voter that the target keeps is not removed first. */
+    private boolean awaitsAbsentVoter(Berth berth, List<Integer> target) {
+        return berth.getRecorded().getVotersList().stream()
+                .anyMatch(node -> target.contains(node) && !present.test(node));
+    }
+
+    /** A move that can't go on, for want of a majority, a voter or its receiver, takes no turn from the others. */
     private void count(Berth berth, List<Integer> target) {
         List<Integer> voters = berth.getRecorded().getVotersList();
-        if (2 * voters.stream().filter(present).count() > voters.size()) {
+        if (2 * voters.stream().filter(present).count() > voters.size() && !awaitsAbsentVoter(berth, target)) {
             target.stream()
                     .filter(node -> !voters.contains(node) && present.test(node))
                     .forEach(node -> {

@@ -16,6 +16,8 @@ final class Petitions {
     private static final Duration RETRY = Duration.ofMillis(500);
     /** Longer than it takes to open a gate, elect a leader and find it. */
     private static final int TRIES = 16;
+    /** Enough for a directory that is at work. */
+    private static final int REFRESH_TRIES = 4;
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -32,7 +34,7 @@ final class Petitions {
 
     void submit(Command.Builder command, Consumer<Outcome> callback) {
         pending.put(command.setId(random.nextLong()).getId(), callback);
-        send(command.build(), TRIES);
+        send(command.build(), command.hasRefresh() ? REFRESH_TRIES : TRIES);
     }
 
     void take(Verdict verdict) {

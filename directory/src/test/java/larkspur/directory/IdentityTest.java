@@ -2,9 +2,11 @@ package larkspur.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
@@ -86,11 +88,58 @@ class IdentityTest {
         Town town = new Town(
                 1,
                 4,
+                6,
                 disks -> IntStream.range(0, 4).forEach(node -> ClusterId.save(disks.apply(node), ClusterId.UPGRADED)));
         town.run(5);
         assertThat(clusterOf(town, 0)).matches("upgraded-\\p{XDigit}{16}");
         assertThat(List.of(0, 1, 2, 3))
                 .allMatch(node -> ClusterId.load(town.cluster.disk(node)).equals(clusterOf(town, 0)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aTrioThatBootsWithoutItsDisksDoesNotBeginItsGroupsAgain(int first) {
+        Town town = new Town(1, 6);
+        town.run(5);
+        IntStream.range(0, 6).forEach(town.cluster::kill);
+        Map<Integer, SimulatedDisk> unmounted = town.backUp(first, first + 1, first + 2);
+        unmounted.keySet().forEach(town::destroy);
+        IntStream.range(0, 6).forEach(town.cluster::start);
+        town.run(90);
+        assertThat(town.directory(first).doubt())
+                .hasValueSatisfying(doubt -> assertThat(doubt).contains("empty folders"));
+        unmounted.keySet().forEach(town.cluster::kill);
+        unmounted.forEach((node, disk) -> town.cluster.disk(node).restore(disk));
+        unmounted.keySet().forEach(town.cluster::start);
+        town.run(30);
+        assertThat(town.stopped).isEmpty();
+        town.awaitSettledOn(0, 1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void aFounderOnAnOldDiskIsNotReadyUntilItHasTheReplicasThatItWasGivenSince() {
+        Town town = new Town(1, 4);
+        DirectoryTest.drain(town, 1, 0);
+        town.awaitSettledOn(1, 2, 3);
+        town.run(15);
+        SimulatedDisk old = town.cluster.disk(0).backUp();
+        town.submit(1, Command.newBuilder().setResume(0));
+        DirectoryTest.drain(town, 1, 3);
+        town.awaitSettledOn(0, 1, 2);
+        // Only nodes 0 and 1 have the latest counts.
+        town.cluster.kill(2);
+        town.run(3);
+        town.cluster.kill(0);
+        town.cluster.disk(0).restore(old);
+        town.cluster.start(0);
+        town.cluster.start(2);
+        town.simulation.runUntil(
+                () -> town.directory(0).doubt().isEmpty()
+                        && town.cluster.stores(0).status().stream().allMatch(Stores.ReplicaStatus::ready),
+                Duration.ofMinutes(1));
+        town.destroy(1);
+        town.cluster.start(1);
+        town.awaitSettledOn(0, 1, 2);
     }
 
     @Test

@@ -2,6 +2,7 @@ package larkspur.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import larkspur.directory.v1.Seat;
 import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What seeds of the whole cluster's simulation once broke. */
 class MishapsTest {
@@ -80,6 +83,54 @@ class MishapsTest {
 
         moved.getRecordedBuilder().addLearners(4).setPlan(2);
         assertThat(Berths.nodesNeededBy(moved.build())).containsExactlyInAnyOrder(0, 1, 2, 4);
+    }
+
+    @Test
+    void aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo() {
+        Berth berth = Berths.retarget(atlasOf(4).berth(Directory.GROUP), List.of(0, 1, 3), 1)
+                .build();
+        assertThat(Berths.nodesNeededBy(
+                        Berths.retarget(berth, List.of(0, 1, 2), 2).build()))
+                .contains(3);
+
+        Town town = new Town(1, 3);
+        town.loseAsksTo.add(3);
+        town.join(0, 3);
+        town.simulation.runUntil(
+                () -> town.atlas(0).berths().stream()
+                        .anyMatch(each -> each.getTargetList().contains(3)),
+                Duration.ofMinutes(1));
+        DirectoryTest.drain(town, 0, 3);
+        town.awaitSettledOn(0, 1, 2);
+        town.run(5);
+        assertThat(town.atlas(0).berths())
+                .noneMatch(each -> Berths.nodesNeededBy(each).contains(3));
+    }
+
+    @Test
+    void aClusterWhoseDirectoryIsOnNodesThatJoinedStartsAtNewAddresses() {
+        Town town = DirectoryTest.movedHouse(new Town(1, 3));
+        IntStream.range(0, 6).forEach(town.cluster::kill);
+        town.moved.addAll(List.of(3, 4, 5));
+        IntStream.range(0, 6).forEach(town.cluster::start);
+        town.awaitSettledOn(3, 4, 5);
+        town.run(5);
+        assertThat(town.atlas(3).seats().get(4).getProfile().getPeer()).isEqualTo("elsewhere4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4})
+    void aDrainThatBeginsJustAfterANodeHasDiedHoldsUpNoRepair(int dead) {
+        int drained = (dead + 1) % 5;
+        Integer[] left = IntStream.range(0, 5)
+                .filter(node -> node != dead && node != drained)
+                .boxed()
+                .toArray(Integer[]::new);
+        Town town = new Town(1, 5, 24);
+        town.awaitSettledOn(0, 1, 2, 3, 4);
+        town.cluster.kill(dead);
+        DirectoryTest.drain(town, left[0], drained);
+        town.awaitSettledOn(left);
     }
 
     @Test

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with a real directory, whose groups each count, and check that no count that committed is lost. */
 final class Town {
-    static final int SHARDS = 6;
+    private static final int SHARDS = 6;
     static final Duration REPAIR_AFTER = Duration.ofSeconds(10);
     private static final Duration PATIENCE = Duration.ofMinutes(3);
     private static final ByteString COUNT = ByteString.copyFromUtf8("count");
@@ -49,19 +49,27 @@ final class Town {
     /** The nodes that have stopped for their folders' sake, and why. */
     final Map<Integer, String> stopped = new TreeMap<>();
 
+    /** These nodes start at other addresses than they joined with. */
+    final Set<Integer> moved = new HashSet<>();
+
+    private final Set<List<Integer>> dialled = new HashSet<>();
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
     private final Map<GroupId, Long> committed = new HashMap<>();
 
     Town(long seed, int founders) {
-        this(seed, founders, disks -> MapFile.found(disks.apply(0), "town" + seed));
+        this(seed, founders, SHARDS);
+    }
+
+    Town(long seed, int founders, int shards) {
+        this(seed, founders, shards, disks -> MapFile.found(disks.apply(0), "town" + seed));
     }
 
     /** @param founded prepares the disks, which it gets by number */
-    Town(long seed, int founders, Consumer<IntFunction<SimulatedDisk>> founded) {
+    Town(long seed, int founders, int shards, Consumer<IntFunction<SimulatedDisk>> founded) {
         simulation = new Simulation(seed);
         founding = new Founding(
-                IntStream.range(0, founders).mapToObj(Town::profile).toList(), SHARDS, List.of("count"), Map.of());
+                IntStream.range(0, founders).mapToObj(Town::profile).toList(), shards, List.of("count"), Map.of());
         cluster = new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::tapped, this::boot);
         founded.accept(cluster::disk);
         IntStream.range(0, founders).forEach(cluster::start);
@@ -75,9 +83,28 @@ final class Town {
     private Machine tapped(Machine machine) {
         Network network = new Tap(
                 machine.network(),
-                (to, _, message) ->
-                        message instanceof Envelope envelope ? pass(machine.node(), to, envelope) : message);
+                (to, _, message) -> !canReach(machine.node(), to)
+                        ? null
+                        : message instanceof Envelope envelope ? pass(machine.node(), to, envelope) : message);
         return machine.with(network, machine.disk());
+    }
+
+    /** A founder's address is in the options. Any other node must be dialled where it is, unless it has dialled the sender. */
+    private boolean canReach(int from, int to) {
+        if (moved.contains(to)
+                && from != to
+                && !dialled.contains(List.of(to, from))
+                && !peerOf(to).equals(directory(from).peerAddress(to))) {
+            return false;
+        }
+        if (!moved.isEmpty()) {
+            dialled.add(List.of(from, to));
+        }
+        return true;
+    }
+
+    private String peerOf(int node) {
+        return moved.contains(node) ? "elsewhere" + node : "";
     }
 
     private @Nullable Envelope pass(int from, int to, Envelope envelope) {
@@ -95,7 +122,7 @@ final class Town {
                 founding,
                 new Resident(
                         node,
-                        profile(node),
+                        profile(node).toBuilder().setPeer(peerOf(node)).build(),
                         process.loop(),
                         process.network(),
                         simulation.newRandom(),
@@ -144,10 +171,6 @@ final class Town {
         committed.clear();
     }
 
-    Map<GroupId, Long> counts() {
-        return Map.copyOf(committed);
-    }
-
     Directory directory(int node) {
         return directories.get(node);
     }
@@ -190,7 +213,7 @@ final class Town {
     Duration awaitCounting() {
         Map<GroupId, Long> before = Map.copyOf(committed);
         return simulation.runUntil(
-                () -> committed.size() == SHARDS
+                () -> committed.size() == founding.shards()
                         && committed.keySet().stream()
                                 .allMatch(group -> committed.get(group) > before.getOrDefault(group, 0L) + 1),
                 PATIENCE);

@@ -7,7 +7,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,9 +17,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
-import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Welcome;
@@ -57,10 +56,30 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     Welcome enter(Trust trust) throws IOException, InterruptedException {
         Optional<Welcome> stored = stored();
         Application.Builder application = Application.newBuilder().setProfile(profile);
-        stored.ifPresent(welcome -> application.setNode(welcome.getNode()));
+        // A new secret can't open the stored answer, and the URL may be new too.
+        stored.map(Welcome::getNode)
+                .or(() -> history.cluster().equals(ClusterId.NONE) ? Optional.empty() : LayoutFile.nodeOf(dataDir))
+                .ifPresent(application::setNode);
         Welcome welcome = apply(trust, application, stored);
         requireSameHistory(welcome);
-        return welcome;
+        return welcome.getFirstHand()
+                ? welcome
+                : withFoundersSettings(welcome, trust).orElse(welcome);
+    }
+
+    /** A member that joined has the settings of its own last start. This asks the founders, and is empty if none answers. */
+    Optional<Welcome> withFoundersSettings(Welcome welcome, Trust trust) throws InterruptedException {
+        return firstAnswer(
+                        settingsOf(welcome).nodes(),
+                        trust,
+                        answer -> answer.getFirstHand()
+                                && ClusterId.agree(
+                                        answer.getMap().getCluster(),
+                                        welcome.getMap().getCluster()))
+                .map(answer -> welcome.toBuilder()
+                        .setSettings(answer.getSettings())
+                        .setFirstHand(true)
+                        .build());
     }
 
     /** A member that is not confirmed may itself be the one on the wrong folder. */
@@ -70,22 +89,21 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
         }
     }
 
-    /** The member's map, unless it may be a leftover of a restore that would replace this folder's. */
-    News mapToTake(Welcome welcome) {
-        return welcome.getConfirmed() || history.cluster().equals(ClusterId.NONE)
-                ? welcome.getMap()
-                : News.getDefaultInstance();
-    }
-
     /** The welcome of the first to answer among a few members chosen at random. It changes nothing, here or in the cluster. */
     Optional<Welcome> enquire(Trust trust) throws InterruptedException {
-        List<URI> shuffled = new ArrayList<>(members);
+        return firstAnswer(members, trust, _ -> true);
+    }
+
+    private Optional<Welcome> firstAnswer(List<URI> asked, Trust trust, Predicate<Welcome> wanted)
+            throws InterruptedException {
+        List<URI> shuffled = new ArrayList<>(asked);
         Collections.shuffle(shuffled);
         Application application = enquiry().build();
         List<Callable<Welcome>> questions = shuffled.stream()
                 .limit(MOST_ASKED_AT_ONCE)
                 .<Callable<Welcome>>map(member -> () -> open(ask(trust.blockingClient(), member, application)
                                 .body())
+                        .filter(wanted)
                         .orElseThrow())
                 .toList();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -101,8 +119,8 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     }
 
     private Optional<Welcome> stored() throws IOException {
-        Path file = dataDir.resolve(FILE);
-        return Files.exists(file) ? open(Files.readAllBytes(file)) : Optional.empty();
+        Optional<byte[]> sealed = SmallFile.bytesOf(dataDir.resolve(FILE));
+        return sealed.isPresent() ? open(sealed.get()) : Optional.empty();
     }
 
     private Welcome apply(Trust trust, Application.Builder application, Optional<Welcome> stored)
@@ -128,7 +146,10 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
             }
             if (stored.isPresent()) {
                 LOG.warn("Starting with the settings of the last start, as {}", trouble);
-                return stored.get().toBuilder().setConfirmed(false).build();
+                return stored.get().toBuilder()
+                        .setConfirmed(false)
+                        .setFirstHand(false)
+                        .build();
             }
             if (round == 0) {
                 LOG.warn("Waiting to join. {}", trouble);

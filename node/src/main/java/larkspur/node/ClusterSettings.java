@@ -76,6 +76,22 @@ public record ClusterSettings(
         require(repairAfter.isPositive(), "--repair-after must be more than zero");
     }
 
+    ClusterSettings withKeys(Keys others) {
+        return new ClusterSettings(
+                nodes,
+                peers,
+                shards,
+                serviceNodes,
+                paymentUrls,
+                warehouseUrls,
+                others,
+                backlogLimit,
+                retryBudget,
+                keyWindow,
+                callTimeout,
+                repairAfter);
+    }
+
     Founding founding() {
         List<Profile> founders = IntStream.range(0, nodes.size())
                 .mapToObj(node -> Profile.newBuilder()

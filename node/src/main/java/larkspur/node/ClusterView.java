@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Topology;
@@ -17,6 +18,8 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.replication.GroupId;
+import larkspur.replication.Stores;
 import larkspur.saga.Saga;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
@@ -27,6 +30,7 @@ record ClusterView(
         int self,
         Loop loop,
         Directory directory,
+        Stores stores,
         Topologies topologies,
         Placement placement,
         Saga saga,
@@ -97,6 +101,21 @@ record ClusterView(
         reports.add(part);
     }
 
+    /** A shard is served through this node if its replica here has a leader, or if it is elsewhere and other nodes are heard. */
+    @Override
+    public Optional<String> whyUseless() {
+        List<GroupId> groups = IntStream.range(0, shards())
+                .mapToObj(shard -> placement.groupOf(new StoreId(Intake.NAME, shard)))
+                .toList();
+        boolean serves = groups.stream().anyMatch(group -> stores.leadership(group) != null)
+                || (directory.isInTouch()
+                        && groups.stream()
+                                .anyMatch(group -> !placement.nodesOf(group).contains(self)));
+        return serves
+                ? Optional.empty()
+                : Optional.of(directory.doubt().orElse("This node knows of no shard that has a leader."));
+    }
+
     @Override
     public Topology topology() {
         return topologies.current();
@@ -107,14 +126,12 @@ record ClusterView(
         switch (action) {
             case DRAIN -> submit(Command.newBuilder().setDrain(node), callback);
             case RESUME -> submit(Command.newBuilder().setResume(node), callback);
+            // By an old map it could be refused although it has been carried out.
             case DECLARE_GONE ->
-                reports.ask(node, report -> {
-                    if (report.isPresent()) {
-                        callback.accept(new Topology.Refused("Node " + node + " still answers. Drain it instead."));
-                    } else {
-                        submit(Command.newBuilder().setDeclareGone(node), callback);
-                    }
-                });
+                directory.refresh(() -> new GoneCheck(directory.atlas(), reports, node)
+                        .run(refusal -> refusal.ifPresentOrElse(
+                                reason -> callback.accept(new Topology.Refused(reason)),
+                                () -> submit(Command.newBuilder().setDeclareGone(node), callback))));
         }
     }
 

@@ -3,10 +3,11 @@ package larkspur.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.zip.CRC32;
-import larkspur.storage.FileDisk;
 
 /**
  * Ties a data folder to one node of one cluster. Under another layout, stored orders would be looked for elsewhere, and another
@@ -19,44 +20,59 @@ final class LayoutFile {
      */
     private static final String FORMAT = "a release after 0.2.0, ";
 
+    private static final String PREFIX = "^a release after 0\\.[12]\\.0, ";
+    private static final Pattern NODE = Pattern.compile("node (\\d{1,9})\\b");
+    private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
+
     private LayoutFile() {}
 
     static boolean isOfEarlierRelease(Path dataDir) {
-        try {
-            return !Files.readString(dataDir.resolve("layout")).startsWith(FORMAT);
-        } catch (IOException _) {
-            return false;
-        }
+        return readQuietly(dataDir).filter(text -> !text.startsWith(FORMAT)).isPresent();
     }
 
+    /** The number of the node whose folder it is. */
+    static Optional<Integer> nodeOf(Path dataDir) {
+        return readQuietly(dataDir)
+                .map(NODE::matcher)
+                .filter(Matcher::find)
+                .map(match -> Integer.valueOf(match.group(1)));
+    }
+
+    /**
+     * Writes nothing unless both files agree with the options.
+     *
+     * @throws IllegalArgumentException if they don't
+     */
     static void check(Path dataDir, String layout, String clusterSecret) throws IOException {
-        String text = remembered(dataDir, "layout", FORMAT + layout);
-        String stored = text.replaceFirst("^a release after 0\\.[12]\\.0, ", "");
-        if (!stored.equals(layout)) {
-            throw new IOException(
-                    "%s belongs to '%s', but the options describe '%s'".formatted(dataDir, stored, layout));
-        }
+        // An earlier release wrote the digits of the machine's language.
+        String stored = DIGIT.matcher(layoutIn(dataDir).read().orElse(layout).replaceFirst(PREFIX, ""))
+                .replaceAll(digit -> Integer.toString(Integer.parseInt(digit.group())));
+        Checks.require(
+                stored.equals(layout), "%s belongs to '%s', but the options describe '%s'", dataDir, stored, layout);
         // Enough to tell clusters apart, and too little to find the secret by.
-        CRC32 mark = new CRC32();
-        mark.update(clusterSecret.getBytes(UTF_8));
-        String cluster = "1 " + Long.toHexString(mark.getValue());
-        if (!remembered(dataDir, "cluster", cluster).equals(cluster)) {
-            throw new IOException(
-                    ("%s belongs to a cluster with another --cluster-secret. If it is this cluster's and you"
-                                    + " have changed the secret, delete the file 'cluster' in it")
-                            .formatted(dataDir));
-        }
-        if (!text.startsWith(FORMAT)) {
-            FileDisk.replace(dataDir.resolve("layout"), (FORMAT + layout + "\n").getBytes(UTF_8));
-        }
+        CRC32 checksum = new CRC32();
+        checksum.update(clusterSecret.getBytes(UTF_8));
+        String mark = "1 " + Long.toHexString(checksum.getValue());
+        SmallFile cluster = new SmallFile(dataDir.resolve("cluster"), "1 \\p{XDigit}+");
+        Checks.require(
+                cluster.read().orElse(mark).equals(mark),
+                "%s belongs to a cluster with another --cluster-secret. If it is this cluster's and you have changed the"
+                        + " secret, delete the file 'cluster' in it",
+                dataDir);
+        layoutIn(dataDir).write(FORMAT + layout);
+        cluster.write(mark);
     }
 
-    /** What the file says, which is the given text if there was no such file. */
-    private static String remembered(Path dataDir, String name, String text) throws IOException {
-        Path file = dataDir.resolve(name);
-        if (!Files.exists(file)) {
-            FileDisk.replace(file, (text + "\n").getBytes(UTF_8));
+    private static SmallFile layoutIn(Path dataDir) {
+        return new SmallFile(dataDir.resolve("layout"), "(a release after 0\\.1\\.0, )?node \\d+[ -~\\p{Nd}]*");
+    }
+
+    /** The check that follows says why a file can't be read. */
+    private static Optional<String> readQuietly(Path dataDir) {
+        try {
+            return layoutIn(dataDir).read();
+        } catch (IOException _) {
+            return Optional.empty();
         }
-        return Files.readString(file).strip();
     }
 }

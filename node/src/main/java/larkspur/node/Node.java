@@ -106,10 +106,12 @@ public record Node(
         Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
         Feed feed = new Feed(world.loop(), intakes, feedSetup.sink(), feedAgreement::rivalTopic);
         Reports reports = new Reports(world, stores, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
+        reports.add(report -> report.setDoubt(directory.doubt().orElse("")).setRebuilding(directory.isRebuilding()));
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),
                 directory,
+                stores,
                 new Topologies(directory.atlas()),
                 placement,
                 saga,

@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import larkspur.archive.Archive;
-import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
 import larkspur.node.v1.Welcome;
@@ -102,7 +101,7 @@ public final class NodeCommand implements Callable<Integer> {
             claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             WarmUp.run(dataDir, room, warmUp);
-            NodeProcess.run(settings, security, News.getDefaultInstance(), archive, feed, room);
+            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -115,9 +114,15 @@ public final class NodeCommand implements Callable<Integer> {
             Welcome welcome = applicant.enter(security.members());
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
-            NodeProcess.claimDataDir(settings);
+            claim(settings);
             applicant.remember(welcome);
-            NodeProcess.run(settings, security, applicant.mapToTake(welcome), archive, feed, room);
+            NodeProcess.run(
+                    settings,
+                    security,
+                    Optional.of(new Admission(applicant, welcome, security.members())),
+                    archive,
+                    feed,
+                    room);
         }
         return 0;
     }
@@ -130,10 +135,18 @@ public final class NodeCommand implements Callable<Integer> {
                 new Applicant(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
         Optional<Welcome> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
-        NodeProcess.claimDataDir(settings);
+        claim(settings);
         try {
             RegionMoves.settle(settings, running.map(Applicant::settingsOf), security.providers());
         } catch (RegionMoves.Refusal e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+        }
+    }
+
+    private void claim(NodeSettings settings) throws IOException {
+        try {
+            NodeProcess.claimDataDir(settings);
+        } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }
     }

@@ -8,7 +8,6 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -17,8 +16,6 @@ import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
 import larkspur.directory.MapFile;
-import larkspur.directory.v1.News;
-import larkspur.directory.v1.Seat;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.LetterCounts;
 import larkspur.pages.Pages;
@@ -44,7 +41,7 @@ final class NodeProcess {
 
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
-    private record Running(Node node, HttpServer server) {}
+    private record Running(Node node, HttpApi api, HttpServer server) {}
 
     private NodeProcess() {}
 
@@ -58,12 +55,12 @@ final class NodeProcess {
     /**
      * Returns only by throwing. On SIGTERM it hands its leaderships on and answers the requests that it has; it has nothing to save.
      *
-     * @param map one that another node has given it, which it uses unless its own is later
+     * @param admission empty for a founder
      */
     static void run(
             NodeSettings settings,
             Security security,
-            News map,
+            Optional<Admission> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room)
@@ -83,17 +80,31 @@ final class NodeProcess {
                 regions,
                 settings.clusterSecret(),
                 security.identity());
-        Running running =
-                loop.call(() -> start(settings, security, map, archive, feed, room, loop, pace, network, regions));
+        Running running = loop.call(
+                () -> start(settings, security, admission, archive, feed, room, loop, pace, network, regions));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
         LOG.info("Started {}", settings);
+        if (admission.isPresent()) {
+            admission.get().awaitFounder(current -> loop.execute(() -> takeLate(current, settings.cluster(), running)));
+        }
         Thread.currentThread().join();
+    }
+
+    /** Keys can change while it runs. For any other setting it has to be restarted, and says so. */
+    private static void takeLate(ClusterSettings current, ClusterSettings used, Running running) {
+        running.api.replaceKeys(current.keys());
+        if (!used.withKeys(current.keys()).equals(current)) {
+            String doubt =
+                    "This node started while no founder answered, with settings that have since changed. Restart it.";
+            LOG.warn(doubt);
+            running.node.cluster().addToReports(report -> report.setDoubt(doubt));
+        }
     }
 
     private static Running start(
             NodeSettings settings,
             Security security,
-            News map,
+            Optional<Admission> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -107,9 +118,7 @@ final class NodeProcess {
                 loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits(), room::isShort);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
-        if (!map.equals(News.getDefaultInstance())) {
-            MapFile.save(folder.disk(), map);
-        }
+        admission.flatMap(Admission::map).ifPresent(map -> MapFile.save(folder.disk(), map));
         ProviderClients providers = new ProviderClients(settings, regions, security.providers(), loop, network);
         Node node = Node.start(
                 settings,
@@ -136,13 +145,16 @@ final class NodeProcess {
         network.belongTo(new ClusterTerms(node.directory().atlas()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
         new FolderWatch(settings.dataDir()).start(reason -> halt(reason, NettyLoop.EXIT_INTERNAL_ERROR));
-        List<Seat> seats = node.directory().atlas().seats();
-        network.locateOthers(
-                id -> id < seats.size() ? peer(seats.get(id).getProfile().getPeer()) : null);
+
+        network.locateOthers(id -> Optional.ofNullable(node.directory().peerAddress(id))
+                .map(NodeProcess::peer)
+                .orElse(null));
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         NodeMetrics.show(node.archive(), registry);
         security.report(registry);
+        HttpApi api =
+                new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -150,19 +162,9 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                new Reception(
-                        settings,
-                        node.directory(),
-                        pace,
-                        new Pages(new HttpApi(
-                                loop,
-                                node.cluster(),
-                                settings.cluster().keys(),
-                                InstantSource.system(),
-                                random,
-                                registry))));
+                new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
         server.countIn(node.cluster().budget());
-        return new Running(node, server);
+        return new Running(node, api, server);
     }
 
     private static InetSocketAddress peer(String address) {

@@ -16,13 +16,14 @@ import larkspur.transport.Pace;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Takes in nodes that join, on the API's port, and leaves every other request to the API. */
-record Reception(NodeSettings settings, String clusterJson, Directory directory, Pace pace, HttpHandler api)
+record Reception(
+        NodeSettings settings, boolean firstHand, String clusterJson, Directory directory, Pace pace, HttpHandler api)
         implements HttpHandler {
     static final String PATH = "/internal/join";
 
     /** Writes the settings now, as the first use of Jackson's mapper would stall a loop that is serving orders. */
-    Reception(NodeSettings settings, Directory directory, Pace pace, HttpHandler api) {
-        this(settings, JsonMapper.shared().writeValueAsString(settings.cluster()), directory, pace, api);
+    Reception(NodeSettings settings, boolean firstHand, Directory directory, Pace pace, HttpHandler api) {
+        this(settings, firstHand, JsonMapper.shared().writeValueAsString(settings.cluster()), directory, pace, api);
     }
 
     @Override
@@ -57,6 +58,7 @@ record Reception(NodeSettings settings, String clusterJson, Directory directory,
             exchange.respond(
                     text(409, "--url must be the new node's own, and " + url + " is node " + settings.id() + "'s."));
         } else if (application.hasNode()) {
+            directory.locate(application.getNode(), application.getProfile().getPeer());
             exchange.respond(welcome(application.getNode()));
         } else if (!directory.atlas().hasCluster()) {
             exchange.respond(text(503, "Its data folder belongs to no cluster yet."));
@@ -84,6 +86,7 @@ record Reception(NodeSettings settings, String clusterJson, Directory directory,
         Welcome welcome = Welcome.newBuilder()
                 .setNode(node)
                 .setSettings(clusterJson)
+                .setFirstHand(firstHand)
                 .setMap(directory.atlas().since(0))
                 .setConfirmed(directory.isConfirmed())
                 .build();

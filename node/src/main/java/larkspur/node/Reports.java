@@ -36,7 +36,7 @@ final class Reports {
     }
 
     void add(Consumer<NodeReport.Builder> part) {
-        addition = part;
+        addition = addition.andThen(part);
     }
 
     void ask(int node, Consumer<Optional<NodeReport>> callback) {

@@ -7,10 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
+import larkspur.directory.Founding;
+import larkspur.directory.v1.Profile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.DefaultLocale;
 
 class LayoutFileTest {
     @TempDir
@@ -39,7 +46,32 @@ class LayoutFileTest {
 
         LayoutFile.check(folder, "node 0", "secret");
         LayoutFile.check(folder, "node 0", "secret");
-        assertThat(folder.resolve("layout")).hasContent("a release after 0.2.0, node 0");
+        assertThat(folder.resolve("layout")).content().startsWith("a release after 0.2.0, node 0\n");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"layout", "cluster"})
+    void damageToAnyByteOfAFileIsMended(String name) throws IOException {
+        LayoutFile.check(folder, "node 0", "secret");
+        byte[] sound = Files.readAllBytes(folder.resolve(name));
+        for (int offset = 0; offset < sound.length; offset++) {
+            byte[] damaged = sound.clone();
+            damaged[offset] ^= (byte) (1 << (offset % 8));
+            Files.write(folder.resolve(name), damaged);
+            LayoutFile.check(folder, "node 0", "secret");
+            assertThat(folder.resolve(name)).hasBinaryContent(sound);
+        }
+    }
+
+    @Test
+    @DefaultLocale("ar-EG")
+    void theMachinesLanguageIsNoPartOfALayout() throws IOException {
+        String layout = "node 1 in "
+                + new Founding(List.of(Profile.getDefaultInstance()), 24, List.of(), Map.of()).fingerprint();
+        assertThat(layout).contains("1 founders, 24 shards");
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, " + layout.replace("24", "٢٤") + "\n");
+        LayoutFile.check(folder, layout, "secret");
+        assertThat(LayoutFile.nodeOf(folder)).contains(1);
     }
 
     @Test

@@ -9,10 +9,16 @@ import larkspur.replication.v1.Membership;
  * @param target where its replicas should be. The first that is up and has caught up is made the leader
  * @param plan rises whenever the target changes
  * @param recorded a membership that the group has committed, which may since have changed
+ * @param recordPlan the group is to commit a membership under this plan even if it is on target, which bars every earlier plan
+ * @param started it has committed something, so a replica with an empty log must not lead it even if all the others are empty too
  */
-public record Assignment(List<Integer> target, long plan, Membership recorded) {
+public record Assignment(List<Integer> target, long plan, Membership recorded, boolean recordPlan, boolean started) {
     public Assignment {
         target = List.copyOf(target);
+    }
+
+    public Assignment(List<Integer> target, long plan, Membership recorded) {
+        this(target, plan, recorded, false, false);
     }
 
     /** A group as it is before its first entry. */

@@ -161,7 +161,8 @@ final class Reign {
         List<Integer> target = group.assignment().target();
         if (now.getLearnersCount() == 0
                 && now.getVotersCount() == target.size()
-                && now.getVotersList().containsAll(target)) {
+                && now.getVotersList().containsAll(target)
+                && !group.assignment().recordPlan()) {
             return Optional.empty();
         }
         return new Reshaping(

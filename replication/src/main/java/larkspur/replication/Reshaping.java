@@ -47,7 +47,9 @@ record Reshaping(
         Stream<Membership> additions = target.stream()
                 .filter(node -> learners.isEmpty() && !spare && !voters.contains(node) && reachable.test(node))
                 .map(node -> of(voters, List.of(node)));
-        return Stream.of(removals, promotions, additions)
+        Stream<Membership> repetition = Stream.of(of(voters, learners))
+                .filter(_ -> assignment.recordPlan() && assignment.plan() > now.getPlan());
+        return Stream.of(removals, promotions, additions, repetition)
                 .flatMap(steps -> steps)
                 .filter(this::couldCommit)
                 .findFirst();

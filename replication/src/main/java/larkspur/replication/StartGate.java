@@ -39,6 +39,8 @@ import larkspur.storage.Position;
  */
 final class StartGate {
     private static final long NO_TICKET = 0;
+    /** Every log that is not empty reaches this. */
+    private static final Position FIRST_ENTRY = new Position(1, 1);
 
     private static final class Peer {
         long life;
@@ -326,6 +328,9 @@ final class StartGate {
 
     private Position floor() {
         Position floor = Positions.read(group.roster().committed().getPosition());
+        if (group.assignment().started() && !floor.reaches(FIRST_ENTRY)) {
+            floor = FIRST_ENTRY;
+        }
         for (int node : witnesses) {
             if (!gone.contains(node) && !floor.reaches(peer(node).reported)) {
                 floor = peer(node).reported;

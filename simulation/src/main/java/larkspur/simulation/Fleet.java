@@ -310,6 +310,7 @@ final class Fleet {
                 new Strain(() -> host.overloaded, 1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop),
                 plant.feed(node, loop));
+        host.node.directory().onAbandoned(reason -> simulation.loop().execute(() -> leaveOut(node, reason)));
         HttpApi api = new HttpApi(
                 loop,
                 host.node.cluster(),
@@ -318,6 +319,16 @@ final class Fleet {
                 random,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
         host.server = new Wire.Server(loop, api, process::isAlive);
+    }
+
+    /** Only a node that joined after a backup may find that the cluster has gone on without it. */
+    private void leaveOut(int node, String reason) {
+        if (node < map(0).seats().size()) {
+            throw new AssertionError("Node " + node + " stops: " + reason);
+        }
+        story.tell("node " + node + " stops: " + reason);
+        cluster.kill(node);
+        hosts.remove(node);
     }
 
     /** A node that learns that it has been declared gone throws, which ends a real process. */

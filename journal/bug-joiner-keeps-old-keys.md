@@ -1,0 +1,15 @@
+# A node that joined kept a revoked key
+
+**Found by** two independent model testers, of the edge and of the operator's tools.
+
+**How it showed.** After both rounds of replacing a key, a node that named another joined node in `--join` still took the old key and refused the new. So did one
+that started before the founders.
+
+**Cause.** A member handed on whatever settings it had started with, and a node kept those until its next start.
+
+**Fix.** An answer says whether its settings are from a founder's options. If not, the node asks the founders, and goes on asking after its start (`Admission`).
+Keys are then swapped at once. For any other difference the node reads unready until it is restarted: restarting it by itself could close shards whose other node is down.
+
+**Test.** `MembershipIT.aNodeThatJoinedTakesNewKeysFromAFounderThatStartsLater`.
+
+**Cost.** A start through a joined member takes up to 2 s more if no founder answers. Until one does, the node still serves with its old keys.

@@ -1,0 +1,34 @@
+package larkspur.node;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import larkspur.directory.ClusterId;
+import larkspur.directory.v1.News;
+import larkspur.node.v1.Welcome;
+import larkspur.transport.Trust;
+
+/** What a node that joins was told at this start. If no founder answered, that may hold keys which have since been replaced. */
+record Admission(Applicant applicant, Welcome welcome, Trust trust) {
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    /** The member's map, unless it may be a leftover of a restore that would replace this folder's. */
+    Optional<News> map() {
+        return Optional.of(welcome.getMap())
+                .filter(_ ->
+                        welcome.getConfirmed() || applicant.history().cluster().equals(ClusterId.NONE));
+    }
+
+    /** Asks until a founder answers, and passes its settings on. Returns at once if the node started with those. */
+    void awaitFounder(Consumer<ClusterSettings> listener) throws InterruptedException {
+        while (!welcome.getFirstHand()) {
+            Optional<Welcome> current = applicant.withFoundersSettings(welcome, trust);
+            if (current.isPresent()) {
+                applicant.remember(current.get());
+                listener.accept(Applicant.settingsOf(current.get()));
+                return;
+            }
+            Thread.sleep(PAUSE);
+        }
+    }
+}

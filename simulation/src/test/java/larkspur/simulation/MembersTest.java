@@ -1,0 +1,178 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import larkspur.api.Topology;
+import larkspur.directory.v1.Seat;
+import larkspur.load.v1.Exchange;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedDisk;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What an operator is told about nodes that come and go. */
+class MembersTest {
+    private static Topology.Result gone(Shop shop, int through, int node) {
+        List<Topology.Result> results = new ArrayList<>();
+        shop.world.fleet.node(through).cluster().act(node, Topology.Action.DECLARE_GONE, results::add);
+        shop.world.simulation.runUntil(() -> !results.isEmpty(), Duration.ofSeconds(20));
+        return results.getFirst();
+    }
+
+    private static int probe(Shop shop, int node, String path) {
+        List<Integer> statuses = new ArrayList<>();
+        shop.world
+                .wire
+                .connect(shop.world.simulation.loop(), () -> shop.world.fleet.server(node))
+                .send(
+                        HttpRequest.get(path, Headers.NONE),
+                        Duration.ofSeconds(5),
+                        result -> statuses.add(((HttpResponse) result).status()));
+        shop.world.simulation.runUntil(() -> !statuses.isEmpty(), Duration.ofSeconds(20));
+        return statuses.getFirst();
+    }
+
+    @Test
+    void theOnlyHolderOfSomeOrdersIsNotDeclaredGoneWhileAPeersDiskIsEmpty() {
+        Shop.run(shop -> {
+            SimulatedCluster cluster = shop.world.fleet.cluster();
+            cluster.kill(2);
+            shop.place(6);
+            List.of(0, 1).forEach(cluster::kill);
+            cluster.disk(1).wipe();
+            cluster.start(2);
+            assertThat(gone(shop, 2, 0).toString()).contains("node 1 doesn't answer");
+            for (int start = 0; start < 2; start++) {
+                cluster.kill(1);
+                cluster.start(1);
+                shop.idle(10);
+                assertThat(gone(shop, 2, 0).toString()).contains("node 1 has lost its own");
+            }
+            cluster.start(0);
+        });
+    }
+
+    /** Nothing on a disk shows that it is an old copy, and the one node that could tell is the one that is given up. */
+    @Test
+    @ExpectedToFail(
+            value = "a peer on an old backup passes for one that has only restarted",
+            withExceptions = AssertionError.class)
+    void theOnlyHolderOfSomeOrdersIsNotDeclaredGoneWhileAPeerRunsOnAnOldBackup() {
+        Shop.run(shop -> {
+            SimulatedCluster cluster = shop.world.fleet.cluster();
+            SimulatedDisk old = cluster.disk(1).backUp();
+            cluster.kill(2);
+            shop.place(6);
+            List.of(0, 1).forEach(cluster::kill);
+            cluster.disk(1).restore(old);
+            List.of(1, 2).forEach(cluster::start);
+            shop.idle(10);
+            assertThat(gone(shop, 2, 0)).isInstanceOf(Topology.Refused.class);
+            cluster.start(0);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "no command forces a group's members down to its one survivor",
+            withExceptions = AssertionError.class)
+    void aGroupThatHasLostTwoNodesCanGoOnWithoutTheirUrls() {
+        Shop.run(shop -> {
+            List.of(0, 1).forEach(shop.world.fleet::retire);
+            shop.idle(3);
+            assertThat(List.of(gone(shop, 2, 0), gone(shop, 2, 1))).containsOnly(new Topology.Done());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void ordersThatAreAcceptedAfterARestoreOutlastTheNodesThatJoinedSinceTheBackup(int joiners) {
+        Shop.run(shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.place(6);
+            shop.awaitRest();
+            Backups.Copy copy = shop.world.backups.take();
+            IntStream.range(0, joiners).forEach(_ -> shop.world.caretaker.addLike(fleet.profile(0)));
+            shop.idle(40);
+            shop.world.backups.restore(copy);
+            List<Exchange> placed = shop.place(12);
+            fleet.inService().forEach(fleet::startIfDead);
+            shop.idle(20);
+            assertThat(fleet.inService()).containsExactly(0, 1, 2);
+            assertThat(shop.read(placed)).hasSize(12);
+        });
+    }
+
+    @Test
+    void aNodeWithAnOldMapDoesNotRefuseAGoneThatWasCarriedOut() {
+        Shop.run(5, Map.of(), shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.world.caretaker.wish(4, Caretaker.Wish.DRAINED);
+            shop.idle(40);
+            fleet.setKeptFromNews(4, true);
+            for (int node : List.of(0, 1)) {
+                fleet.retire(node);
+                shop.idle(3);
+                assertThat(gone(shop, 2, node)).isEqualTo(new Topology.Done());
+                shop.idle(20);
+                shop.world.caretaker.wish(node, Caretaker.Wish.GONE);
+            }
+            assertThat(fleet.map(4).seats().get(1).getState()).isEqualTo(Seat.State.ACTIVE);
+            fleet.setKeptFromNews(4, false);
+            assertThat(gone(shop, 4, 1)).isEqualTo(new Topology.Done());
+            shop.world.caretaker.wish(4, Caretaker.Wish.ACTIVE);
+        });
+    }
+
+    @Test
+    void groupsThatAGoneNodeLeavesWithTwoCopiesReadDegraded() {
+        Shop.run(shop -> {
+            shop.world.fleet.retire(2);
+            shop.idle(3);
+            assertThat(gone(shop, 0, 2)).isEqualTo(new Topology.Done());
+            shop.idle(20);
+            assertThat(shop.get("/v1/nodes").at("/moves/degraded").asInt()).isEqualTo(4);
+            shop.world.caretaker.wish(2, Caretaker.Wish.GONE);
+            shop.world.caretaker.addLike(shop.world.fleet.profile(0));
+        });
+    }
+
+    @Test
+    void aNodeThatCanServeNothingIsAliveButNotHealthy() {
+        Shop.run(shop -> {
+            assertThat(probe(shop, 0, "/healthz")).isEqualTo(200);
+            List.of(1, 2).forEach(shop.world.fleet.cluster()::kill);
+            shop.idle(10);
+            assertThat(probe(shop, 0, "/healthz")).isEqualTo(503);
+            assertThat(probe(shop, 0, "/livez")).isEqualTo(200);
+            List.of(1, 2).forEach(shop.world.fleet::startIfDead);
+        });
+    }
+
+    @Test
+    void aNodeThatHoldsNothingIsNotReadyUntilItsMapIsKnownToBeCurrent() {
+        Shop.run(4, Map.of(), shop -> {
+            Fleet fleet = shop.world.fleet;
+            shop.world.caretaker.wish(3, Caretaker.Wish.DRAINED);
+            shop.idle(40);
+            fleet.setKeptFromNews(3, true);
+            fleet.cluster().kill(3);
+            fleet.cluster().start(3);
+            shop.idle(5);
+            assertThat(probe(shop, 3, "/readyz")).isEqualTo(503);
+            fleet.setKeptFromNews(3, false);
+            shop.idle(5);
+            assertThat(probe(shop, 3, "/readyz")).isEqualTo(200);
+        });
+    }
+}
