@@ -28,5 +28,11 @@
       <groupId>com.ethlo.time</groupId>
       <artifactId>itu</artifactId>
     </dependency>
+    <dependency>
+      <groupId>larkspur</groupId>
+      <artifactId>testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

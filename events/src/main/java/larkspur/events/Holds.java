@@ -7,7 +7,7 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.StockReserved;
 import larkspur.rules.v1.Envelope;
 
-/** When a hold on a card may be relied on. Times are milliseconds since 1970, and an expiry of 0 means never. */
+/** When a hold on a card may be relied on. Times are milliseconds since 1970 by the provider's clock, and an expiry of 0 means never. */
 public final class Holds {
     /** The expiry of a hold that has been voided or was never made. */
     public static final long GONE = 1;

@@ -20,6 +20,7 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
+import larkspur.providers.ProviderClock;
 import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
 import larkspur.saga.Participant;
@@ -59,6 +60,7 @@ public record Node(
             Optional<Archive.Setup> archiveSetup,
             Feed.Setup feedSetup) {
         ClusterSettings settings = own.cluster();
+        ProviderClock paymentClock = new ProviderClock(world.loop(), world.wallClock());
         Directory directory = new Directory(
                 settings.founding(),
                 new Resident(
@@ -77,7 +79,7 @@ public record Node(
         }
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
-        RegionGates payment = new RegionGates(paymentRegions, settings.shards(), settings.callTimeout(), newGate);
+        RegionGates payment = new RegionGates(paymentClock.watch(paymentRegions), settings.shards(), settings.callTimeout(), newGate);
         RegionGates warehouse = new RegionGates(warehouseRegions, settings.shards(), settings.callTimeout(), newGate);
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
@@ -93,7 +95,10 @@ public record Node(
                 feedAgreement::modeOf);
 
         Saga saga = new Saga(
-                own.poisonCustomer().map(customer -> poisoned(world, customer)).orElse(world),
+                own.poisonCustomer()
+                        .map(customer -> poisoned(world, customer))
+                        .orElse(world)
+                        .withProviderClock(paymentClock),
                 stores,
                 placement,
                 shard -> participants(intake, payment.of(shard), warehouse.of(shard), settings.retryBudget()));

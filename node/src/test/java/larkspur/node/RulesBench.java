@@ -394,6 +394,11 @@ final class RulesBench {
         public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
 
         @Override
+        public long providerMillis() {
+            return wallMillis;
+        }
+
+        @Override
         public long wallMillis() {
             return wallMillis;
         }

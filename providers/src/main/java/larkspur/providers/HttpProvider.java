@@ -2,11 +2,13 @@ package larkspur.providers;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import larkspur.events.CallRequest;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
 import larkspur.rules.Call;
@@ -53,6 +55,12 @@ public final class HttpProvider implements Provider {
         String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
         String key = call.key().text(id, call.operation());
         Headers headers = traced(order, JSON.with("idempotency-key", key));
+        long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
+        if (holdExpiresAt != 0) {
+            // However slow the call is, the goods must not move once the hold has ended.
+            headers = headers.with(
+                    "execute-before", Instant.ofEpochMilli(holdExpiresAt).toString());
+        }
         exchange(
                 order,
                 new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)),

@@ -9,7 +9,7 @@ import larkspur.rules.v1.StoredCall;
  * @param inDoubt a request under this key may have executed, or may yet
  * @param incarnation the store's, when its service last knew all that had been done for the subject. If that is not the present
  *     one, the subject is looked up before the call is made
- * @param deadline milliseconds since 1970 from which the call must not be made, or 0
+ * @param deadline the {@linkplain Transaction#providerMillis provider's time} from which the call must not be made, or 0
  */
 public record Call(
         Operation operation,

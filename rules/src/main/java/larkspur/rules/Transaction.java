@@ -77,6 +77,9 @@ public interface Transaction extends Rows {
     /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
     long wallMillis();
 
+    /** The time by the clock of the provider that sets expiries, which are compared with this alone. It may be a second behind. */
+    long providerMillis();
+
     /** How long the store has had a leader. It never runs fast, and slips back a few seconds at most when the leader changes. */
     long elapsedMillis();
 

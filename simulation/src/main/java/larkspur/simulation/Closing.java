@@ -154,7 +154,7 @@ final class Closing {
                 world.providers.calls(),
                 Stream.concat(history.stream(), audit.stream()).toList());
         Evidence evidence = new Evidence(history, audit, calls);
-        Excuses excuses = new Excuses(world.plan, world.backups, world.clients.acceptedReplays());
+        Excuses excuses = new Excuses(world.backups, world.clients.acceptedReplays());
         long share = world.plan.backlogLimit() / world.plan.shards();
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -55,7 +57,7 @@ final class Providers {
         for (Provider provider : Provider.values()) {
             Simulator simulator =
                     new Simulator(provider, new MemoryStore(), simulation.loop(), story::now, simulation.newRandom());
-            servers.put(provider, new Wire.Server(simulation.loop(), simulator, () -> true));
+            servers.put(provider, new Wire.Server(simulation.loop(), simulator, () -> true, this::dated));
         }
     }
 
@@ -66,7 +68,7 @@ final class Providers {
         };
     }
 
-    /** Draws what stays the same for a run. The shorter hold is too short to replay on a node whose clock is ahead. */
+    /** Draws what stays the same for a run. A node whose clock is ahead would find the shorter hold near its end. */
     void drawSettings(Duration retryBudget) {
         long shortHoldSeconds = retryBudget.multipliedBy(2).plusMinutes(90).toSeconds();
         for (Provider provider : Provider.values()) {
@@ -188,6 +190,11 @@ final class Providers {
 
     List<String> get(Provider provider, String control) {
         return fetch(provider, control).text().lines().toList();
+    }
+
+    private HttpResponse dated(HttpResponse response) {
+        return response.with(
+                "date", DateTimeFormatter.RFC_1123_DATE_TIME.format(story.now().atOffset(ZoneOffset.UTC)));
     }
 
     private HttpResponse fetch(Provider provider, String control) {

@@ -34,10 +34,10 @@ final class Twists {
 
     private void play() {
         List<Fault> faults = world.plan.faults();
-        // A node can tell that a hold has expired only by its clock, so one that is an hour behind can't.
-        boolean shortHolds = dice.chance(0.25) && !faults.contains(Fault.CLOCK_STEP);
+        boolean shortHolds = dice.chance(0.25);
         if (shortHolds) {
             world.story.count("runs with short holds", 1);
+            world.story.count("runs with short holds and stepped clocks", faults.contains(Fault.CLOCK_STEP) ? 1 : 0);
             // After the run's settings, which arrive first.
             world.simulation.loop().schedule(Duration.ofMillis(1), () -> setHoldLifetime(dice.oneOf(4, 8, 20)));
         }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import larkspur.platform.Loop;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
@@ -19,8 +20,16 @@ import larkspur.transport.HttpResponse;
 
 /** HTTP without sockets. It keeps what {@link HttpClient} and {@link Exchange} promise, and nothing more. */
 final class Wire {
-    /** The process that answers at an address now. */
-    record Server(Loop loop, HttpHandler handler, BooleanSupplier listening) {}
+    /**
+     * The process that answers at an address now.
+     *
+     * @param finishing adds to each answer what a real server would
+     */
+    record Server(Loop loop, HttpHandler handler, BooleanSupplier listening, UnaryOperator<HttpResponse> finishing) {
+        Server(Loop loop, HttpHandler handler, BooleanSupplier listening) {
+            this(loop, handler, listening, UnaryOperator.identity());
+        }
+    }
 
     /**
      * How requests and answers fare.
@@ -74,6 +83,7 @@ final class Wire {
         private final Duration timeout;
         private final Consumer<HttpClient.Result> callback;
         private Loop serverLoop = outside;
+        private UnaryOperator<HttpResponse> finishing = UnaryOperator.identity();
         private Runnable onAbandoned = () -> {};
         private boolean ended;
 
@@ -97,6 +107,7 @@ final class Wire {
                 return;
             }
             serverLoop = server.loop;
+            finishing = server.finishing;
             connection.add(this);
             outside.schedule(timeout, this::abandon);
             if (!dice.chance(conditions.loss)) {
@@ -117,7 +128,7 @@ final class Wire {
         @Override
         public void respond(HttpResponse response) {
             if (connection.remove(this) && !dice.chance(conditions.loss)) {
-                sendBack(response);
+                sendBack(finishing.apply(response));
             }
         }
 

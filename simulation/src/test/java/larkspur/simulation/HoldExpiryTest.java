@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -145,6 +146,58 @@ class HoldExpiryTest {
             shop.idle(30);
             assertThat(shop.executed()).containsExactly("authorize", "reserve", "book", "void", "authorize", "capture");
         });
+    }
+
+    @Test
+    void aNodeWhoseClockIsBehindBooksNothingOnAnExpiredHold() {
+        run(shop -> {
+            stepClocks(shop, -1);
+            List<Exchange> orders = outwait(shop, "refuse reserve", 13);
+
+            assertThat(shop.executed()).containsOnly("authorize");
+            assertParked(shop, orders);
+            stepClocks(shop, 1);
+        });
+    }
+
+    /** With the services apart, only the nodes of payment have calls for that provider. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneWhoseClockIsAheadConfirmsGoodOrders(boolean apart) {
+        List<Integer> others = List.of(3, 4, 5);
+        Shop.run(
+                apart ? 6 : 3,
+                apart
+                        ? Map.of("payment", List.of(0, 1, 2), "intake", others, "stock", others, "shipping", others)
+                        : Map.of(),
+                shop -> {
+                    shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");
+                    stepClocks(shop, 1);
+                    List<Exchange> orders = shop.place(ORDERS);
+                    shop.idle(30);
+
+                    assertCharged(shop, orders, 0);
+                    stepClocks(shop, -1);
+                });
+    }
+
+    /** The call leaves in time, and would execute when its caller has given up, which is after the hold's end. */
+    @Test
+    void aSlowBookingDoesNotExecuteAfterTheHoldsEnd() {
+        run(shop -> {
+            shop.fail("late book", "refuse lookup");
+            List<Exchange> orders = shop.place(ORDERS);
+            shop.idle(20);
+            shop.heal();
+            shop.idle(60);
+
+            assertThat(shop.executed()).doesNotContain("book");
+            assertParked(shop, orders);
+        });
+    }
+
+    private static void stepClocks(Shop shop, int hours) {
+        shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, hours));
     }
 
     private static void run(Consumer<Shop> script) {

@@ -46,6 +46,7 @@ class SeedsTest {
                         "placing answered 503 backlog_full",
                         "restores of all nodes",
                         "runs with short holds",
+                        "runs with short holds and stepped clocks",
                         "replays while payment was down",
                         "restarts with orders stuck",
                         "runs that ended with a replay");

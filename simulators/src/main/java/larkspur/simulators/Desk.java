@@ -161,6 +161,11 @@ final class Desk {
     }
 
     private Outcome execute(Call call, @Nullable Claim claim, Availability stock, Instant now) {
+        String key = call.request.key();
+        Instant deadline = call.request.executeBefore();
+        if (key != null && deadline != null && !now.isBefore(deadline)) {
+            keys.put(key, keys.get(key).toBuilder().setBlocked(true));
+        }
         if (claim != null && claim.isBlocked()) {
             return Outcome.of(Result.BLOCKED);
         }

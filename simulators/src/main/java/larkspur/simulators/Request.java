@@ -3,6 +3,8 @@ package larkspur.simulators;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.DateTimeException;
+import java.time.Instant;
 import larkspur.transport.HttpRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key null for a look-up, and for a call that left it out
  * @param fingerprint the same for the same operation and contents, however they were spelled
+ * @param executeBefore the time from which it must not execute, if it names one
  * @param flaw why the request is invalid, if it is
  */
 record Request(
@@ -18,6 +21,7 @@ record Request(
         @Nullable String key,
         Contents contents,
         long fingerprint,
+        @Nullable Instant executeBefore,
         @Nullable String flaw,
         int bodyBytes) {
     private static final int LONGEST_KEY = 255;
@@ -34,11 +38,19 @@ record Request(
             lacking = "to be sent to its customer's region, which is "
                     + regions.urls().get(regions.of(customer));
         }
+        String deadline = http.headers().get("execute-before");
+        Instant executeBefore = null;
+        try {
+            executeBefore = deadline == null ? null : Instant.parse(deadline);
+        } catch (DateTimeException _) {
+            lacking = "an Execute-Before like 2027-01-12T09:30:00Z, or none";
+        }
         return new Request(
                 operation,
                 key,
                 contents,
                 fingerprint(operation, contents),
+                executeBefore,
                 lacking == null ? null : operation + " needs " + lacking,
                 http.body().length);
     }

@@ -29,6 +29,7 @@ public final class Headers {
             HttpHeaderNames.CONTENT_LENGTH,
             AsciiString.cached("idempotency-key"),
             HttpHeaderNames.LOCATION,
+            AsciiString.cached("execute-before"),
             AsciiString.cached("traceparent"));
 
     private final AsciiString[] namesAndValues;

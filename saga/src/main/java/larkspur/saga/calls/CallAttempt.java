@@ -207,7 +207,12 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
             case Provider.Blocked _ -> {
                 task.call = task.call.withNextKey();
-                dispatcher.putBack(task);
+                if (lookedUp || task.call.deadline() == 0) {
+                    dispatcher.putBack(task);
+                } else {
+                    // The provider may find it too late by a clock of its own, and would then block each key at once.
+                    postpone();
+                }
             }
             case Provider.Throttled(boolean inDoubt) -> {
                 task.call = task.call.withDoubt(inDoubt || task.call.inDoubt());

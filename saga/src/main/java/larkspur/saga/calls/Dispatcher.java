@@ -160,7 +160,7 @@ public final class Dispatcher {
     boolean hasExpired(Task task) {
         Call call = task.call;
         return call.deadline() != 0
-                && call.deadline() <= store.world().wallClock().millis()
+                && call.deadline() <= store.world().providerClock().millis()
                 && !call.inDoubt()
                 && !needsReconciling(call);
     }

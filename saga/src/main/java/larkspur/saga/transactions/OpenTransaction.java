@@ -253,6 +253,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public long providerMillis() {
+        return store.world().providerClock().millis();
+    }
+
+    @Override
     public long elapsedMillis() {
         return store.elapsedMillis();
     }

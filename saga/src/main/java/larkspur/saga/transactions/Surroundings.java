@@ -16,7 +16,21 @@ public record Surroundings(
         InstantSource wallClock,
         RandomGenerator random,
         MemoryBudget budget,
-        Drill drill) {
+        Drill drill,
+        InstantSource providerClock) {
+    /** With a provider whose clock is this node's. */
+    public Surroundings(
+            int node,
+            Loop loop,
+            Ticker ticker,
+            Network network,
+            InstantSource wallClock,
+            RandomGenerator random,
+            MemoryBudget budget,
+            Drill drill) {
+        this(node, loop, ticker, network, wallClock, random, budget, drill, wallClock);
+    }
+
     /** With the budget of the default heap, whatever this process has. */
     public Surroundings(
             int node, Loop loop, Ticker ticker, Network network, InstantSource wallClock, RandomGenerator random) {
@@ -32,6 +46,10 @@ public record Surroundings(
     }
 
     public Surroundings with(Drill other) {
-        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other);
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other, providerClock);
+    }
+
+    public Surroundings withProviderClock(InstantSource clock) {
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, drill, clock);
     }
 }

@@ -38,7 +38,7 @@ final class Reconciliation {
         this.effect = effect;
         this.confirmed = confirmed;
         this.ledger = ledger;
-        this.now = tx.wallMillis();
+        this.now = tx.providerMillis();
         this.incarnation = tx.incarnation();
     }
 

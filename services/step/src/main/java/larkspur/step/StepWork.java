@@ -136,7 +136,7 @@ public final class StepWork {
         Operation operation = Operation.of(call);
         CallRequest request = CallRequest.in(call);
         String answer = operation.word() + " was answered " + verdict.getResult();
-        switch (rules.outcome(operation.resultIn(verdict), verdict, request, tx.wallMillis())) {
+        switch (rules.outcome(operation.resultIn(verdict), verdict, request, tx.providerMillis())) {
             case StepRules.Succeeded(OrderEvent event) -> {
                 if (existing().phase() == Phase.CALLING) {
                     made(call, event);
@@ -495,7 +495,7 @@ public final class StepWork {
     }
 
     private long deadlineOf(CallRequest request) {
-        return request.holdExpiresAt() == 0 ? 0 : Holds.deadline(request.holdExpiresAt(), tx.wallMillis());
+        return request.holdExpiresAt() == 0 ? 0 : Holds.deadline(request.holdExpiresAt(), tx.providerMillis());
     }
 
     private void submit(Call call) {

@@ -35,10 +35,10 @@ final class Bookings {
         if (setAside && Reconciler.isBehind(order)) {
             awaitLookUp(order, news);
         } else if (Replays.mayRenew(order, expiresAt == Holds.GONE)
-                && Holds.needsRenewal(expiresAt, work.tx().wallMillis())) {
+                && Holds.needsRenewal(expiresAt, work.tx().providerMillis())) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));
             Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
-        } else if (!Holds.hasExpired(expiresAt, work.tx().wallMillis())) {
+        } else if (!Holds.hasExpired(expiresAt, work.tx().providerMillis())) {
             confirm(order, booked);
         } else {
             order.change(state -> state.holdExpiresAt = expiresAt);

@@ -19,7 +19,7 @@ final class Overdue {
         OrderState state = order.state();
         Transaction tx = order.tx();
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
-        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, tx.wallMillis())) {
+        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, tx.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
         if (Attempts.hasPassedNextAttempt(tx, state)) {

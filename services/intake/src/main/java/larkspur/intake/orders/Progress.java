@@ -150,7 +150,7 @@ public final class Progress {
                 state.hold = Hold.HELD;
             }
             if (state.step == Step.PAYMENT
-                    && !Holds.hasExpired(authorized.holdExpiresAt(), order.tx().wallMillis())) {
+                    && !Holds.hasExpired(authorized.holdExpiresAt(), order.tx().providerMillis())) {
                 state.mayRenew = false;
             }
             // An expiry that is known already came from a renewal or a look-up, and is newer.

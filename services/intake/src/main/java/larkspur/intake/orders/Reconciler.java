@@ -120,7 +120,7 @@ public final class Reconciler {
         }
         boolean stuck = order.state().status == Status.STUCK;
         ForgottenWork forgotten =
-                new ForgottenWork(order.state(), shown, order.tx().wallMillis());
+                new ForgottenWork(order.state(), shown, order.tx().providerMillis());
         Ledger ledger = stuck ? forgotten.withoutUnheardDeclines() : shown;
         boolean voidIsNews = forgotten.showsVoid();
         boolean replayed = order.state().isFinal()

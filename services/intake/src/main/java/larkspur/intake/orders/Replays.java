@@ -141,7 +141,7 @@ final class Replays {
             return true;
         }
         long expiresAt = order.state().holdExpiresAt;
-        long now = order.tx().wallMillis();
+        long now = order.tx().providerMillis();
         // A call in doubt may yet execute, so a hold that is still good stands until the booking is known.
         boolean inDoubt = !onHold.isEmpty() && !order.state().parkedClean;
         return inDoubt ? Holds.hasExpired(expiresAt, now) : Holds.needsRenewal(expiresAt, now);

@@ -1,0 +1,143 @@
+package larkspur.providers;
+
+import larkspur.transport.HttpRequest;
+import larkspur.transport.Headers;
+import larkspur.events.Operation;
+import java.util.function.Consumer;
+import java.util.List;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.format.DateTimeFormatter;
+import larkspur.platform.Loop;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+
+/**
+ * The time by a provider's clock: the {@code Date} of its answers, and the time that has elapsed since. A hold ends by that clock,
+ * whatever this node's says. For the loop's thread.
+ *
+ * <p>A date has whole seconds, so it only bounds the time. The node's own clock is finer, and is used while it lies within the bounds.
+ * Otherwise the lower bound is, so that no hold is given up early.
+ */
+public final class ProviderClock implements InstantSource {
+    /** A date is cut down to a second, and many servers keep it for another. */
+    private static final long DATE_LAG_MILLIS = 2000;
+
+    /** Clocks drift by a few milliseconds in this time, so older bounds are dropped when there is a newer one. */
+    private static final Duration FRESH = Duration.ofSeconds(30);
+
+    private static final Duration FIRST_ASKING = Duration.ofSeconds(5);
+
+    private static final HttpRequest PROBE = HttpRequest.get("/v1/" + Operation.AUTHORIZE.word(), Headers.NONE);
+
+    private final class Watched implements HttpClient {
+        private final HttpClient client;
+
+        Watched(HttpClient client) {
+            this.client = client;
+        }
+
+        @Override
+        public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+            long sent = steadyMillis();
+            client.send(request, timeout, result -> {
+                if (result instanceof HttpResponse response) {
+                    hear(response, sent);
+                }
+                callback.accept(result);
+            });
+        }
+
+        @Override
+        public int concurrency() {
+            return client.concurrency();
+        }
+    }
+
+    private final Loop loop;
+    private final InstantSource own;
+
+    /** The provider's time less the loop's. */
+    private long leastOffset = Long.MIN_VALUE / 2;
+
+    private long mostOffset = Long.MAX_VALUE / 2;
+    private long boundsSince;
+    private String lastDate = "";
+    private long lastDateMillis;
+    private boolean everAnswered;
+    private boolean answered;
+
+    public ProviderClock(Loop loop, InstantSource own) {
+        this.loop = loop;
+        this.own = own;
+    }
+
+    /** Returns the same clients, whose answers set this clock. A node may have no calls to make, so it also probes them in turn. */
+    public List<HttpClient> watch(List<HttpClient> regions) {
+        List<HttpClient> watched = regions.stream().<HttpClient>map(Watched::new).toList();
+        probeIfQuiet(watched, 0);
+        return watched;
+    }
+
+    private void probeIfQuiet(List<HttpClient> regions, int turn) {
+        if (!answered) {
+            regions.get(turn).send(PROBE, FIRST_ASKING, _ -> {});
+        }
+        answered = false;
+        loop.schedule(everAnswered ? FRESH : FIRST_ASKING, () -> probeIfQuiet(regions, (turn + 1) % regions.size()));
+    }
+
+    @Override
+    public long millis() {
+        long steady = steadyMillis();
+        long offset = own.millis() - steady;
+        return steady + (leastOffset <= offset && offset <= mostOffset ? offset : leastOffset);
+    }
+
+    @Override
+    public Instant instant() {
+        return Instant.ofEpochMilli(millis());
+    }
+
+    private void hear(HttpResponse response, long sent) {
+        everAnswered = true;
+        answered = true;
+        String date = response.headers().get("date");
+        if (date == null || !parse(date)) {
+            return;
+        }
+        long now = steadyMillis();
+        long least = lastDateMillis - now;
+        long most = lastDateMillis + DATE_LAG_MILLIS - sent;
+        // An answer that lay in a frozen node says little, and must not replace better bounds that it agrees with.
+        boolean replaces = now - boundsSince > FRESH.toMillis() && now - sent < DATE_LAG_MILLIS;
+        if (replaces || least > mostOffset || most < leastOffset) {
+            leastOffset = least;
+            mostOffset = most;
+            boundsSince = now;
+        } else {
+            leastOffset = Math.max(leastOffset, least);
+            mostOffset = Math.min(mostOffset, most);
+        }
+    }
+
+    private boolean parse(String date) {
+        try {
+            if (!date.equals(lastDate)) {
+                lastDateMillis = DateTimeFormatter.RFC_1123_DATE_TIME
+                        .parse(date, Instant::from)
+                        .toEpochMilli();
+                lastDate = date;
+            }
+            return true;
+        } catch (DateTimeException _) {
+            return false;
+        }
+    }
+
+    private long steadyMillis() {
+        return Math.floorDiv(loop.nanoTime(), 1_000_000);
+    }
+}

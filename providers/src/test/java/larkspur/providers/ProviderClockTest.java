@@ -1,0 +1,68 @@
+package larkspur.providers;
+
+import larkspur.transport.HttpClient;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import larkspur.testkit.Simulation;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ProviderClockTest {
+    private static final String DATE = "Tue, 12 Jan 2027 09:30:00 GMT";
+    private static final Instant DATED = Instant.parse("2027-01-12T09:30:00Z");
+
+    private final Simulation simulation = new Simulation(1);
+    private Instant own = DATED.plusMillis(400);
+    private final ProviderClock clock = new ProviderClock(simulation.loop(), () -> own);
+
+    @Test
+    void aClockThatAgreesIsUsedAsItIs() {
+        answer(DATE);
+
+        assertThat(clock.instant()).isEqualTo(own);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-3600, -2, 3, 3600})
+    void anyOtherGivesWayToTheDateAndTheTimeSince(int errorSeconds) {
+        answer(DATE);
+        simulation.runFor(Duration.ofMinutes(5));
+        own = own.plusSeconds(300 + errorSeconds);
+
+        assertThat(clock.instant()).isEqualTo(DATED.plusSeconds(300));
+    }
+
+    @Test
+    void itFollowsAProviderWhoseClockIsSet() {
+        answer(DATE);
+        answer(DATE.replace("09:", "08:"));
+
+        assertThat(clock.instant()).isEqualTo(DATED.minusSeconds(3600));
+    }
+
+    @Test
+    void aDateThatCannotBeReadSaysNothing() {
+        answer("yesterday");
+
+        assertThat(clock.instant()).isEqualTo(own);
+    }
+
+    private void answer(String date) {
+        HttpClient provider = (_, _, then) -> then.accept(new HttpResponse(503, Headers.of("date", date), new byte[0]));
+        // It answers only this one call, and not the clock's own probes.
+        HttpRequest call = HttpRequest.get("/", Headers.NONE);
+        HttpClient once = (request, timeout, then) -> {
+            if (request.path().equals(call.path())) {
+                provider.send(request, timeout, then);
+            }
+        };
+        clock.watch(List.of(once)).getFirst().send(call, Duration.ofSeconds(1), _ -> {});
+    }
+}
