@@ -84,6 +84,26 @@ class IntakeTest {
     }
 
     @Test
+    void aDismissedVoidStaysDismissedWhenAnotherLetterIsReplayed() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("undeliverable");
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        bench.ask(Request.newBuilder().setDismiss(RulesBench.nameOf(order)));
+        bench.stock.refuse("400");
+        bench.deliverAll();
+        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.stock.answer("released");
+
+        assertThat(bench.ask(Request.newBuilder().setReadBacklog(true))
+                        .getBacklog()
+                        .getFinishing())
+                .isZero();
+    }
+
+    @Test
     void aNextAttemptThatHasPassedIsNotShown() {
         Order order = bench.place("key");
         bench.deliverAll();

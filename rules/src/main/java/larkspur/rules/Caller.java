@@ -48,6 +48,11 @@ public interface Caller extends Service {
     /** A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is. */
     void onAbandoned(Transaction tx, Subject subject, Call call, String error);
 
+    /** The same, but it was another provider that failed, at which the subject had to be looked up first. */
+    default void onAbandonedElsewhere(Transaction tx, Subject subject, Call call, String error) {
+        onAbandoned(tx, subject, call, error);
+    }
+
     /** A forward call has failed and will be tried again. Calls that only wait for a provider that is down are not reported. */
     void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn);
 

@@ -10,6 +10,9 @@ import larkspur.rules.v1.Verdict;
  * their own, so one instance serves every shard. If a method throws, its transaction has no effect.
  */
 public interface Service {
+    /** The token of an answer that has the verdicts of one provider only. */
+    long ONE_PROVIDER = -1;
+
     /** Also names its stores, so it never changes. */
     String name();
 
@@ -39,6 +42,15 @@ public interface Service {
 
     /** The answer to {@link Transaction#lookUp}: each provider's verdicts, in the order of their execution. */
     default void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {}
+
+    /**
+     * A look-up was asked for a few seconds ago, and may be held up by a provider that is down.
+     *
+     * @return true to have each provider asked by itself. Their answers have the token {@link #ONE_PROVIDER}
+     */
+    default boolean wantsPartialLookUp(Transaction tx, Subject subject) {
+        return false;
+    }
 
     /**
      * Does a bounded amount of background work, several times a second. Whatever may throw belongs inside a piece.

@@ -10,6 +10,7 @@ import larkspur.rules.v1.Envelope;
 import larkspur.saga.calls.Dispatcher;
 import larkspur.saga.calls.InheritedVerdicts;
 import larkspur.saga.calls.LookUpQueue;
+import larkspur.saga.calls.PartialLookUps;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
@@ -40,6 +41,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     final Outbox outbox;
     final Inbox inbox;
     private final LookUpQueue lookUps;
+    private final PartialLookUps partialLookUps;
     private final @Nullable Dispatcher dispatcher;
 
     ServiceRuntime(Surroundings world, LeaderRouter router, GroupStore group, LocalDelivery local, Setup setup) {
@@ -48,6 +50,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.outbox = new Outbox(store, router, local, setup.subscribers());
         this.inbox = new Inbox(store, router);
         this.lookUps = new LookUpQueue(store, participant.ledgers());
+        this.partialLookUps = new PartialLookUps(store, participant.ledgers());
         this.dispatcher = participant
                 .outlet()
                 .map(outlet -> new Dispatcher(store, outlet, participant.ledgers(), router, setup.inherited()))
@@ -117,6 +120,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     @Override
     public void lookUp(Slot subject, long token) {
         lookUps.add(subject, token);
+        partialLookUps.watch(subject.key());
     }
 
     private void upkeep() {
@@ -131,6 +135,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             busy = store.service().upkeep(store::attemptPiece);
             busy |= inbox.retryFailed();
             lookUps.startWaiting();
+            partialLookUps.upkeep();
             busy |= dispatcher != null && dispatcher.upkeep();
         }
         // On a common beat, so that an idle node wakes once for all its stores.

@@ -195,6 +195,7 @@ class RestoreTest {
             Backups.Copy copy = shop.world.backups.take();
             end(shop, order, state, Ending.CAPTURED);
             List<String> before = restore(shop, copy, "refuse lookup");
+            shop.idle(PARKING_SECONDS);
 
             List<Exchange> answers = List.of(shop.intervene("cancel", order), shop.intervene("replay", order));
             shop.post("/v1/cancellations", "{}");
@@ -205,10 +206,11 @@ class RestoreTest {
             // An order that is not stuck can't be cancelled anyway, and its replay does nothing.
             assertThat(answers)
                     .extracting(Exchange::getProblem)
-                    .isEqualTo(state.is("STUCK") ? List.of("unavailable", "unavailable") : List.of("not_stuck", ""));
+                    .isEqualTo(
+                            state.is("CAPTURING") ? List.of("not_stuck", "") : List.of("unavailable", "unavailable"));
             assertThat(seen.getHold()).isEqualTo("unknown");
             assertThat(seen.getCharge()).isEqualTo(state.is("CAPTURING") ? "charging" : "unknown");
-            assertThat(seen.getStatus()).as("it is not parked for its budget").isEqualTo(order.getStatus());
+            assertThat(seen.getStatus()).isEqualTo(state.is("CAPTURING") ? "confirmed" : "stuck");
             shop.heal();
             shop.idle(90);
             assertReconciled(shop, order, state, Ending.CAPTURED, before);

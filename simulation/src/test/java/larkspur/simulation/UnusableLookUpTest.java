@@ -106,7 +106,7 @@ class UnusableLookUpTest {
         });
     }
 
-    /** A capture has no budget, and nor has a call after a cold start, so nothing else would end their retries. */
+    /** A capture has no budget, and the others need not wait for the end of theirs. */
     @ParameterizedTest
     @CsvSource({
         "capture, 400, false, payment",
@@ -120,7 +120,7 @@ class UnusableLookUpTest {
             String operation, int status, boolean coldStart, String service) {
         FaultyAdapter adapter = new FaultyAdapter(
                 response -> new HttpResponse(status, response.headers(), "<html>".getBytes(StandardCharsets.UTF_8)));
-        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), adapter, shop -> {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), adapter, shop -> {
             shop.fail("lose_reply " + operation);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);

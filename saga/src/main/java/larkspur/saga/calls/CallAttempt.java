@@ -148,11 +148,14 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                     Result.UNUSED,
                     switch (elsewhere) {
                         case Provider.Throttled _ -> () -> dispatcher.throttled(task);
-                        case Provider.Unusable(String error) -> () -> lookUpFailed(error, this::postpone);
+                        case Provider.Unusable(String error) -> () -> lookUpFailed(error, () -> failElsewhere(error));
+                        case Provider.Refused(String error) -> () -> failElsewhere(error);
+                        case Provider.InDoubt(String error) -> () -> failElsewhere(error);
                         default -> this::postpone;
                     });
             return;
         }
+        dispatcher.answeredElsewhere();
         // The key is about to be closed, so it must not be sent whatever becomes of this look-up.
         task.call = task.call.withDoubt(true);
         permit.countLookup();
@@ -295,6 +298,15 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             dispatcher.land(task);
         } else {
             postpone();
+        }
+    }
+
+    private void failElsewhere(String error) {
+        if (store.hasStalledSince(startMillis)) {
+            postpone();
+        } else {
+            dispatcher.land(task);
+            dispatcher.failedElsewhere(task, error);
         }
     }
 

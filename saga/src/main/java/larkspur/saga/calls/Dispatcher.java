@@ -50,6 +50,7 @@ public final class Dispatcher {
     private final Lanes forward;
     private final List<Task> arrivals = new ArrayList<>();
     private boolean polling;
+    private boolean failingElsewhere;
 
     public Dispatcher(
             ServiceStore store,
@@ -218,9 +219,7 @@ public final class Dispatcher {
                 retryIn(task, wait);
             }
         } else if (isForward(task.call)) {
-            long nextIn = needsReconciling(task.call)
-                    ? wait
-                    : Math.clamp(outlet.retryBudget().toMillis() - failing, 0, wait);
+            long nextIn = Math.clamp(outlet.retryBudget().toMillis() - failing, 0, wait);
             store.attempt(tx -> caller.onDelayed(
                     tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
             retryIn(task, nextIn);
@@ -230,12 +229,27 @@ public final class Dispatcher {
         }
     }
 
-    /** Notes an answer to a look-up that can't be used. Returns whether to give up a call that no budget would end. */
+    /** A task that has landed could not be looked up at another provider. That spends its budget, but is no fault of its own's. */
+    void failedElsewhere(Task task, String error) {
+        failingElsewhere = true;
+        task.failingSince = store.elapsedMillis() - failingMillis(task);
+        task.error = error;
+        if (!wasSpent(task, 0) || !abandon(task)) {
+            postpone(task);
+        }
+    }
+
+    void answeredElsewhere() {
+        failingElsewhere = false;
+    }
+
+    /** Notes an answer to a look-up that can't be used. Returns whether to give up a call that only a look-up can settle. */
     boolean hasStayedUnusable(Task task) {
         if (task.unusableSince == 0) {
             task.unusableSince = store.elapsedMillis();
         }
-        return !hasBudget(task) && store.elapsedMillis() - task.unusableSince >= UNUSABLE_PATIENCE.toMillis();
+        return (!isForward(task.call) || needsReconciling(task.call))
+                && store.elapsedMillis() - task.unusableSince >= UNUSABLE_PATIENCE.toMillis();
     }
 
     /** Returns whether the service has taken the call back. */
@@ -245,7 +259,14 @@ public final class Dispatcher {
 
     private boolean abandon(Task task) {
         String error = task.error.isEmpty() ? "not tried: the provider was down throughout" : task.error;
-        return store.attempt(tx -> caller.onAbandoned(tx, store.slots().current(task.subject), task.call, error))
+        return store.attempt(tx -> {
+                    Slot subject = store.slots().current(task.subject);
+                    if (failingElsewhere && needsReconciling(task.call)) {
+                        caller.onAbandonedElsewhere(tx, subject, task.call, error);
+                    } else {
+                        caller.onAbandoned(tx, subject, task.call, error);
+                    }
+                })
                 == null;
     }
 
@@ -347,7 +368,11 @@ public final class Dispatcher {
         }
         Optional<Duration> hopeless =
                 forward.circuit.lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
+        Optional<Duration> hopelessElsewhere = failingElsewhere ? LookUp.lastFoundHopeless(ledgers) : Optional.empty();
         Predicate<Task> over = task -> hasExpired(task)
+                || (hopelessElsewhere.isPresent()
+                        && needsReconciling(task.call)
+                        && wasSpent(task, hopelessElsewhere.get().toMillis()))
                 || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         boolean any = false;
         for (Task task : queue.waiting(over, ABANDONS_AT_A_TIME)) {
@@ -360,12 +385,8 @@ public final class Dispatcher {
     }
 
     private boolean wasSpent(Task task, long millisAgo) {
-        return hasBudget(task)
+        return isForward(task.call)
                 && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
-    }
-
-    private boolean hasBudget(Task task) {
-        return isForward(task.call) && !needsReconciling(task.call);
     }
 
     /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */

@@ -1,7 +1,9 @@
 package larkspur.saga.calls;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
@@ -35,6 +37,13 @@ final class LookUp {
             lookUp.legs.add(new Leg(source.provider(), permit));
         }
         return lookUp;
+    }
+
+    /** See {@link Gate.Circuit#lastFoundHopeless}. */
+    static Optional<Duration> lastFoundHopeless(List<LedgerSource> sources) {
+        return sources.stream()
+                .flatMap(source -> source.gate().circuit(OPERATION).lastFoundHopeless().stream())
+                .findFirst();
     }
 
     /** Gives back the permits that have not been used. */

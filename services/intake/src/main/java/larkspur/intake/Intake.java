@@ -144,6 +144,11 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
+    public boolean wantsPartialLookUp(Transaction tx, Subject subject) {
+        return StoredOrder.find(tx, subject).filter(Reconciler::doubtsCharge).isPresent();
+    }
+
+    @Override
     public boolean upkeep(Transactions store) {
         store.attempt(tx -> {
             KeyEpochs.expire(tx, keyWindow);

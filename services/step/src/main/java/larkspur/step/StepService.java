@@ -164,6 +164,12 @@ public final class StepService implements Caller {
         stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error);
     }
 
+    /** Only the warehouse's steps ask another provider, and that is payment's. */
+    @Override
+    public void onAbandonedElsewhere(Transaction tx, Subject subject, Call call, String error) {
+        stepOf(tx, subject, call).park(call, Reason.PAYMENT_UNAVAILABLE, error);
+    }
+
     @Override
     public void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
         StepDelayed delay =

@@ -251,7 +251,7 @@ public final class BulkJobs {
         if (letters == 0) {
             return Taking.DONE;
         }
-        if (Reconciler.check(order)) {
+        if (Reconciler.holdsUp(verb, order)) {
             return Taking.AWAITS_LOOK_UP;
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.

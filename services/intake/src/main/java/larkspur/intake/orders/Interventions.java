@@ -22,7 +22,7 @@ public final class Interventions {
 
     /** Returns why not, or nothing if it is done. */
     public static Optional<Refusal> apply(Verb verb, StoredOrder order) {
-        if (!order.state().letters.isEmpty() && Reconciler.check(order)) {
+        if (Reconciler.holdsUp(verb, order)) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
         return switch (verb) {
@@ -61,7 +61,7 @@ public final class Interventions {
             return Optional.of(Refusal.NOT_STUCK);
         }
         // A capture has been sent for it, so only a replay can bring the order up to date.
-        if (order.state().unverified) {
+        if (order.state().unverified && !order.state().isKnownUncharged()) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
         cancel(order);
@@ -83,6 +83,10 @@ public final class Interventions {
         order.tx().takeParked(order.ref().key());
         order.change(state -> {
             DeadLetters.removeAll(order, state);
+            if (state.unverified) {
+                // A forgotten replay may have made a hold.
+                state.hold = Hold.UNKNOWN;
+            }
             ending.accept(state);
         });
         work.publish(new OrderCancelled());

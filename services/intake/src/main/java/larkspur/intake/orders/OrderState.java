@@ -107,6 +107,11 @@ final class OrderState implements Cloneable {
         return status == Status.PENDING || status == Status.REPLAYING;
     }
 
+    /** An order has changed in this incarnation before it is shown or takes a command. */
+    boolean isKnownUncharged() {
+        return unchargedIn == changedIn;
+    }
+
     boolean isRenewing() {
         return renewal != null;
     }

@@ -13,13 +13,16 @@ import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Status;
+import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
 import larkspur.rules.Message;
+import larkspur.rules.Service;
 import larkspur.rules.Transaction;
 
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
- * as unknown, and takes no operator's command, until the providers have been asked about it.
+ * as unknown, and takes no operator's command, until the providers have been asked about it. Either provider alone can show that
+ * it is uncharged, which is enough for a replay or a cancellation.
  *
  * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
  * somebody reads it. One that waits for an operator is looked up anyway, as it may have been replayed or cancelled since the copy.
@@ -29,7 +32,26 @@ public final class Reconciler {
     /** With ten steps a second, a shard does about as many look-ups as it has calls in a sale. */
     private static final int LETTERS_AT_A_TIME = 128;
 
+    /** Long enough for a partial look-up to be answered too. */
+    private static final long SWEEP_PATIENCE_MILLIS = 3000;
+
     private Reconciler() {}
+
+    /** Whether it is open, and may have been confirmed and charged at a time that intake has forgotten. */
+    public static boolean doubtsCharge(StoredOrder order) {
+        return isBehind(order)
+                && !order.state().isFinal()
+                && order.state().unchargedIn != order.tx().incarnation();
+    }
+
+    /** Returns whether an operator's command must wait for the order's look-up, which is then under way. */
+    public static boolean holdsUp(Verb verb, StoredOrder order) {
+        if (order.state().letters.isEmpty() || !check(order)) {
+            return false;
+        }
+        // The steps look the order up themselves before they capture or undo.
+        return order.state().isFinal() ? verb != Verb.REPLAY : doubtsCharge(order);
+    }
 
     /** Returns whether the order is behind, in which case it now says so and is being looked up. */
     public static boolean check(StoredOrder order) {
@@ -80,9 +102,8 @@ public final class Reconciler {
     }
 
     static Charge shownCharge(OrderState state) {
-        return state.unverified && (!state.isFinal() || state.charge == Charge.FAILED)
-                ? Charge.CHARGE_UNKNOWN
-                : state.charge;
+        boolean doubted = state.isFinal() ? state.charge == Charge.FAILED : !state.isKnownUncharged();
+        return state.unverified && doubted ? Charge.CHARGE_UNKNOWN : state.charge;
     }
 
     /** Takes the look-ups of orders with dead letters a little further. */
@@ -97,13 +118,23 @@ public final class Reconciler {
         ReconcileSweep.Builder next = sweep.toBuilder();
         List<DeadLetters.Filed> letters =
                 DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), sweep.getCursor(), LETTERS_AT_A_TIME);
-        // A look-up may be lost, so the cursor passes only orders that have had their answer.
+        // A look-up may be lost, so the cursor waits for an order's answer. If none comes, another pass asks again.
+        boolean impatient =
+                sweep.getWaitingSince() != 0 && tx.elapsedMillis() - sweep.getWaitingSince() >= SWEEP_PATIENCE_MILLIS;
         boolean passing = true;
         for (DeadLetters.Filed letter : letters) {
-            passing &= !check(StoredOrder.get(tx, letter.order()));
+            if (check(StoredOrder.get(tx, letter.order()))) {
+                passing &= impatient;
+                next.setAgain(next.getAgain() || impatient);
+            }
             if (passing) {
                 next.setCursor(Bytes.next(letter.key()));
             }
+        }
+        if (passing || !next.getCursor().equals(sweep.getCursor())) {
+            next.clearWaitingSince();
+        } else if (sweep.getWaitingSince() == 0) {
+            next.setWaitingSince(tx.elapsedMillis());
         }
         next.setDone(passing && letters.size() < LETTERS_AT_A_TIME);
         if (!next.build().equals(Tables.RECONCILE_SWEEP.get(tx))) {
@@ -113,6 +144,16 @@ public final class Reconciler {
 
     /** Takes the providers' answer to a look-up that was asked for when the order had the given version. */
     public static void lookedUp(StoredOrder order, long version, Ledger shown) {
+        if (version == Service.ONE_PROVIDER) {
+            // A capture follows a booking. So whichever provider this is, it would show one of the two.
+            if (doubtsCharge(order)
+                    && !shown.wasConfirmed()
+                    && shown.made(Effect.BOOKING).isEmpty()) {
+                order.change(state -> state.unchargedIn = order.tx().incarnation());
+                check(order);
+            }
+            return;
+        }
         // If the order has changed meanwhile, the verdicts may be older than its state.
         if (!isBehind(order) || order.state().version != version) {
             check(order);
@@ -130,7 +171,7 @@ public final class Reconciler {
             // Only a confirmed order may say what became of its capture, and this one is not confirmed here yet.
             state.unverified = !state.isFinal() && ledger.wasConfirmed();
             state.incarnation = order.tx().incarnation();
-            state.mayRenew = false;
+            state.unchargedIn = ledger.wasConfirmed() ? 0 : order.tx().incarnation();
             state.reconciled |= !ledger.verdicts().isEmpty();
             if (!state.isFinal() && state.step != Step.PAYMENT) {
                 // The hold of an order that has been called off is as good as voided.

@@ -47,18 +47,20 @@ final class Replays {
                                 () -> own.add(event));
             }
         }
-        // An order that has not been looked up may have been cancelled since its copy, and must get no hold then.
-        boolean mayRenew = stuck && asked && !order.state().isRenewing() && !Reconciler.isBehind(order);
-        boolean renew = mayRenew && needsRenewal(order, letters.values(), own);
+        boolean mayRenew = stuck && asked && !order.state().isRenewing();
+        // If it has not been looked up, it may have been cancelled since its copy. A step finds that out before it
+        // asks.
+        boolean renew = mayRenew && !Reconciler.isBehind(order) && needsRenewal(order, letters.values(), own);
         order.change(state -> {
             DeadLetters.removeAll(order, state);
             History.add(state, state.step, Outcome.REPLAYED, order.age());
-            state.dismissed = false;
+            state.dismissed &= !letters.containsKey(Step.PAYMENT);
             if (stuck) {
                 state.status = Status.REPLAYING;
                 state.replays++;
                 // After a restore, payment may take up a hold that it had forgotten instead of making one.
-                state.mayRenew = mayRenew && (state.step != Step.PAYMENT || state.reconciled);
+                state.mayRenew =
+                        mayRenew && (state.step != Step.PAYMENT || state.reconciled || Reconciler.isBehind(order));
                 Attempts.restart(order.tx(), state);
             } else if (asked && state.status == Status.CONFIRMED && letters.containsKey(Step.PAYMENT)) {
                 // Payment makes one hold in each replay, should the capture find the last one gone.
@@ -89,7 +91,7 @@ final class Replays {
         return order.state().mayRenew
                 && (!voided || order.state().warnedOfVoid)
                 && order.state().letters.isEmpty()
-                && !Reconciler.isBehind(order);
+                && order.state().changedIn == order.tx().incarnation();
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */

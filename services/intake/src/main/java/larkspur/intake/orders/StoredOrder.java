@@ -130,6 +130,8 @@ public final class StoredOrder {
             state = before.clone();
         }
         Attempts.settle(tx, subject.key(), state);
+        // An old copy of a replaying order may predate its cancellation, and a renewal would then revive it.
+        state.mayRenew &= state.changedIn == tx.incarnation();
         change.accept(state);
         state.version++;
         if (!wasFinished && state.changedIn != tx.incarnation()) {

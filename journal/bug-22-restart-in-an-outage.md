@@ -1,0 +1,26 @@
+# After a restart in an outage, nothing got stuck and nothing read uncharged
+
+**Found by** a model that read the manual against the brief, and shown on real processes by two independent model testers.
+
+**How it showed.** All nodes restarted while payment was down. Stuck orders read `charge: unknown`, and replays and cancellations got 503. Waiting orders never got stuck, nor did new ones that queued behind them. A replay that was refused throughout kept `hold: unknown` for good.
+
+**Cause.** A restart can't be told from a restore, so every order is looked up first. That look-up needed both providers, and a call had no budget until it was done. A step that had ever seen a hold never again called itself clean.
+
+**Fix.**
+
+- A capture follows a booking, so either provider alone can show that there was none. `PartialLookUps` asks each by itself when a look-up has waited for 1.5 s. Such an order reads `uncharged` and takes commands. The steps still look it up before any call.
+- A call that needs a look-up has the budget. If it is given up, its order is stuck exactly as one in an old copy is, and intake looks it up again. A warehouse step that could not ask payment blames payment.
+- A call that has been looked up and is not in doubt is clean.
+- The sweep of dead letters no longer waits for good at an order that gets no answer.
+- The stuck order that became `rejected` is in [the entry on renewals](bug-02-stuck-order-charged-after-restart.md).
+
+**Wrong guess.** Asking each provider by itself from the start. It doubles the look-ups of every healthy restart, and the partial answer then wins the race against the whole one.
+
+**Tests.** `RestartInOutageTest`. `RestoreTest` had required that an order is not parked before its look-up, and now requires that it is.
+
+**Cost.** Up to two more look-ups for an order whose look-up is late.
+
+## What can't be had
+
+If payment is down and the warehouse shows a booking, or both are down, the order reads `charge: unknown` and can't be cancelled. In one history the nodes were restarted. In another the order was captured and the nodes were then restored from a copy.
+The disks and every answer that can be had are the same in both, so `uncharged` would be false in one of them. `oneThatWasBookedSinceTheCopyClaimsNothingWhilePaymentIsDown` plays the second.

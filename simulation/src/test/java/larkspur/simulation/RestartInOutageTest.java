@@ -1,0 +1,146 @@
+package larkspur.simulation;
+
+import static larkspur.simulation.RestoreTest.awaitStuck;
+import static larkspur.simulation.RestoreTest.restore;
+import static larkspur.simulation.RestoreTest.run;
+import static larkspur.simulators.Provider.PAYMENT;
+import static larkspur.simulators.Provider.WAREHOUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulation.RestoreTest.Layout;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** All nodes start while a provider is down, so no order can be looked up there. */
+class RestartInOutageTest {
+    private static final int PARKING_SECONDS = 20;
+
+    @ParameterizedTest
+    @CsvSource({
+        "PAYMENT, authorize, true, cancel",
+        "PAYMENT, authorize, true, replay",
+        "PAYMENT, authorize, false, cancel",
+        "PAYMENT, authorize, false, replay",
+        "PAYMENT, reserve, false, replay",
+        "PAYMENT, book, false, cancel",
+        "WAREHOUSE, reserve, true, cancel",
+        "WAREHOUSE, book, true, replay",
+        "WAREHOUSE, book, false, replay"
+    })
+    void anOrderIsStuckAndUnchargedAndTakesCommands(Provider down, String operation, boolean stuck, String verb) {
+        for (Layout layout : Layout.values()) {
+            run(layout, shop -> {
+                shop.fail("refuse " + operation);
+                SeenOrder order = shop.place(1).getFirst().getOrders(0);
+                shop.idle(stuck ? PARKING_SECONDS : 1);
+                restoreWith(shop, shop.world.backups.take(), down);
+                shop.idle(PARKING_SECONDS);
+
+                assertThat(shop.read(order))
+                        .extracting(SeenOrder::getStatus, SeenOrder::getCharge, SeenOrder::getReason)
+                        .containsExactly(
+                                "stuck",
+                                "uncharged",
+                                down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
+                assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(202);
+                // A replay may have to wait for two of a void's attempts.
+                shop.idle(130);
+                assertThat(shop.read(order).getStatus()).isEqualTo(verb.equals("cancel") ? "cancelled" : "stuck");
+                shop.heal();
+                shop.idle(70);
+                assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
+            });
+        }
+    }
+
+    /** The copy is the same as after a restart, and only the provider that is down knows of the capture. */
+    @Test
+    void oneThatWasBookedSinceTheCopyClaimsNothingWhilePaymentIsDown() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+            restoreWith(shop, copy, PAYMENT);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("unknown");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+
+    @Test
+    void aCancellationInTheOutageVoidsAHoldThatWasMadeSinceTheCopy() {
+        run(Layout.APART, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse book");
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+            restoreWith(shop, copy, PAYMENT);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.intervene("cancel", order).getOrders(0).getHold()).isEqualTo("unknown");
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.executed()).containsExactlyInAnyOrder("authorize", "reserve", "release", "void");
+        });
+    }
+
+    /** More wait than a queue keeps in memory, and more than the sweep of dead letters takes at a time. */
+    @Test
+    void aBacklogGetsStuckAndSoDoTheOrdersBehindIt() {
+        Shop.run(shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            List<Exchange> older = shop.sell(5);
+            restoreWith(shop, shop.world.backups.take(), PAYMENT);
+            List<Exchange> newer = shop.place(30);
+            shop.idle(2 * PARKING_SECONDS);
+
+            for (List<Exchange> orders : List.of(newer, older)) {
+                assertThat(shop.read(orders))
+                        .extracting(order -> order.getStatus() + " " + order.getCharge())
+                        .containsOnly("stuck uncharged");
+            }
+            shop.heal();
+        });
+    }
+
+    @Test
+    void aReplayThatIsRefusedThroughoutLeavesNoDoubtOfItsHold() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(PARKING_SECONDS);
+            restore(shop, shop.world.backups.take(), "refuse authorize");
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReplays, SeenOrder::getHold)
+                    .containsExactly("stuck", 1, "none");
+            shop.heal();
+        });
+    }
+
+    private static void restoreWith(Shop shop, Backups.Copy copy, Provider down) {
+        shop.world.backups.restore(copy, () -> {
+            shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
+            shop.world.providers.put(down == PAYMENT ? WAREHOUSE : PAYMENT, "faults", "[]");
+        });
+        shop.awaitNodes();
+    }
+}
