@@ -66,13 +66,23 @@ public enum CallFormat implements Call.Format {
         return new Call(
                 Operation.valueOf(stored.getOperation().toUpperCase(Locale.ROOT)),
                 loadRequest(subject, stored.getRequest()),
-                stored.getKey().isEmpty()
-                        ? CallKey.after(stored.getTries())
-                        : new CallKey(stored.getTries(), stored.getKey()),
+                keyOf(stored),
                 stored.getReplay(),
                 stored.getInDoubt(),
                 stored.getIncarnation(),
                 stored.getDeadline());
+    }
+
+    @Override
+    public Call salvage(Call.Operation operation, StoredCall stored) {
+        return new Call(
+                operation, CallRequest.lost((Operation) operation), keyOf(stored), stored.getReplay(), true, 0, 0);
+    }
+
+    private static CallKey keyOf(StoredCall stored) {
+        return stored.getKey().isEmpty()
+                ? CallKey.after(stored.getTries())
+                : new CallKey(stored.getTries(), stored.getKey());
     }
 
     public static ByteString storeRequest(Subject subject, Operation operation, CallRequest request) {

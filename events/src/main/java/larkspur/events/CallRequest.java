@@ -4,6 +4,7 @@ import larkspur.rules.Call;
 import larkspur.rules.CallKey;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
+import larkspur.rules.Subject;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,21 @@ public record CallRequest(
 
     public static CallRequest toUndo(CallKey of) {
         return new CallRequest(0, "", "", of, 0, 0);
+    }
+
+    /** Stands in for a request that has been lost. A look-up supplies the hold's expiry, and what a follow-up is aimed at. */
+    public static CallRequest lost(Operation operation) {
+        return operation == operation.forward() ? onHoldUntil(0) : toUndo(CallKey.after(0));
+    }
+
+    /** Whether it has all that the operation must tell its provider. */
+    public boolean isWhole(Operation operation, Subject order) {
+        return switch (operation) {
+            case AUTHORIZE -> !paymentToken.isEmpty();
+            case CAPTURE -> !currency.isEmpty();
+            case RESERVE, BOOK -> !order.body().isEmpty();
+            case VOID, RELEASE, UNBOOK -> true;
+        };
     }
 
     public static CallRequest read(RecordReader record) {

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class HttpProvider implements Provider {
     private static final Headers JSON = Headers.of("content-type", "application/json");
 
+    private static final int MOST_DOUBLINGS = 3;
+
     private static final String LOOK_UP = "/v1/lookup";
 
     private final List<HttpClient> regions;
@@ -64,6 +66,7 @@ public final class HttpProvider implements Provider {
         exchange(
                 order,
                 new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)),
+                patienceFor(call),
                 response -> answerToCall(path, key, response),
                 callback);
     }
@@ -100,16 +103,30 @@ public final class HttpProvider implements Provider {
         exchange(
                 order,
                 HttpRequest.post(LOOK_UP, traced(order, JSON), body),
+                timeout,
                 response -> answerToLookUp(response, reader),
                 callback);
     }
 
+    /**
+     * A provider that is always later than the time-out and the back-off has each key closed before its call executes. So once keys
+     * have been closed, each replay waits twice as long as the one before.
+     */
+    private Duration patienceFor(Call call) {
+        int doublings = Math.clamp(Math.min(call.replay(), call.key().tries() - 1), 0, MOST_DOUBLINGS);
+        return doublings == 0 ? timeout : timeout.multipliedBy(1L << doublings);
+    }
+
     private void exchange(
-            Subject order, HttpRequest request, Function<HttpResponse, Answer> reader, Consumer<Answer> callback) {
+            Subject order,
+            HttpRequest request,
+            Duration patience,
+            Function<HttpResponse, Answer> reader,
+            Consumer<Answer> callback) {
         HttpClient region = regions.get(Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size()));
         // The request itself is not kept for as long as the provider takes.
         String path = request.path();
-        region.send(request, timeout, result -> {
+        region.send(request, patience, result -> {
             Answer answer = switch (result) {
                 case HttpClient.NotSent(String cause) -> new Refused(path + " was not sent: " + cause);
                 case HttpClient.InDoubt(String cause) -> new InDoubt(path + " was not answered: " + cause);

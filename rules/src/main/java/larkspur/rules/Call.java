@@ -38,6 +38,12 @@ public record Call(
 
         /** Lets the subject learn its body and trace. */
         Call load(Subject subject, StoredCall stored);
+
+        /**
+         * Stands in for a call that can't be loaded. It has only the key, is in doubt, and needs reconciling, so its service can
+         * adopt what the provider has done, or else park it.
+         */
+        Call salvage(Operation operation, StoredCall stored);
     }
 
     /** The same call under its next key, which is not in doubt. */

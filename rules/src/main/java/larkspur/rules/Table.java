@@ -13,6 +13,7 @@ public final class Table<M extends MessageLite> {
 
     private final char name;
     private final boolean single;
+    private final boolean lenient;
     private final M empty;
     private final Parser<M> parser;
 
@@ -23,10 +24,20 @@ public final class Table<M extends MessageLite> {
 
     @SuppressWarnings("unchecked") // A generated message's parser is of its own type.
     Table(char name, boolean single, M empty) {
+        this(name, single, false, empty, (Parser<M>) empty.getParserForType());
+    }
+
+    private Table(char name, boolean single, boolean lenient, M empty, Parser<M> parser) {
+        this.lenient = lenient;
         this.name = name;
         this.single = single;
         this.empty = empty;
-        this.parser = (Parser<M>) empty.getParserForType();
+        this.parser = parser;
+    }
+
+    /** The same table, in which a row that can't be decoded reads as empty. So a scan can go on past it. */
+    public Table<M> lenient() {
+        return new Table<>(name, single, true, empty, parser);
     }
 
     public char name() {
@@ -39,7 +50,14 @@ public final class Table<M extends MessageLite> {
     }
 
     public M decode(ByteString value) {
-        return Bytes.decode(parser, value);
+        try {
+            return Bytes.decode(parser, value);
+        } catch (UnreadableException e) {
+            if (lenient) {
+                return empty;
+            }
+            throw e;
+        }
     }
 
     public @Nullable M get(Rows rows, ByteString key) {

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
+import larkspur.transport.HttpClient;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,6 +39,35 @@ class RetryBudgetTest {
             assertThat(failFor(shop, provider, fault, BUDGET.multipliedBy(3)))
                     .as("with the provider back too late")
                     .containsOnly("stuck");
+        });
+    }
+
+    @Test
+    void replaysOutwaitAProviderThatIsAlwaysLate() {
+        Plant late = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                Duration lateness = Duration.ofMillis(3500);
+                return (request, timeout, callback) -> {
+                    if (!request.path().equals("/v1/authorize")) {
+                        client.send(request, timeout, callback);
+                    } else if (timeout.compareTo(lateness) > 0) {
+                        loop.schedule(lateness, () -> client.send(request, timeout, callback));
+                    } else {
+                        loop.schedule(timeout, () -> callback.accept(new HttpClient.InDoubt("timed out")));
+                        loop.schedule(lateness, () -> client.send(request, timeout, _ -> {}));
+                    }
+                };
+            }
+        };
+        Shop.run(Shop.small(Duration.ofSeconds(4), Duration.ofSeconds(1), 2), late, shop -> {
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            for (int replays = 0; replays < 3; replays++) {
+                shop.idle(20);
+                shop.intervene("replay", order);
+            }
+
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
 

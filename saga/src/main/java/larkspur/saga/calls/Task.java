@@ -4,6 +4,7 @@ import larkspur.rules.Call;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
 import larkspur.saga.gate.Gate;
+import larkspur.rules.UnreadableException;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.StoredTask;
 import org.jspecify.annotations.Nullable;
@@ -93,8 +94,15 @@ final class Task extends Slot.Pin {
         record.text(error);
     }
 
-    static Task load(int service, Call.Format format, Slot subject, Place place, StoredTask row) {
-        Task task = new Task(service, format, subject, format.load(subject, row.getCall()), place);
+    static Task load(
+            int service, Call.Format format, Call.Operation operation, Slot subject, Place place, StoredTask row) {
+        Call call;
+        try {
+            call = format.load(subject, row.getCall());
+        } catch (UnreadableException | IllegalArgumentException _) {
+            call = format.salvage(operation, row.getCall());
+        }
+        Task task = new Task(service, format, subject, call, place);
         task.outageMillis = row.getOutageMillis();
         task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
         task.unusableSince = row.getUnusableSince();

@@ -13,13 +13,16 @@ import larkspur.saga.gate.Gate.Lane;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.v1.StoredTask;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The tasks that wait in one lane of one operation, by when they are due and then by age. All are rows of the store, and only the
  * head of the queue is also in memory. So a backlog of millions costs disk and nothing else.
  */
 final class TaskQueue {
-    private static final Table<StoredTask> TASKS = new Table<>('T', StoredTask.getDefaultInstance());
+    private static final Table<StoredTask> TASKS = new Table<>('T', StoredTask.getDefaultInstance()).lenient();
+    private static final Logger LOG = LoggerFactory.getLogger(TaskQueue.class);
     private static final int MOST_IN_MEMORY = 2048;
 
     /** For one lane of one operation, in all the stores that a node leads. */
@@ -32,6 +35,7 @@ final class TaskQueue {
 
     private final ServiceStore store;
     private final Call.Format format;
+    private final Call.Operation operation;
     private final Lane lane;
     private final ByteString prefix;
     private final NavigableMap<Place, Waiting> head = new TreeMap<>();
@@ -43,6 +47,7 @@ final class TaskQueue {
     TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane) {
         this.store = store;
         this.format = format;
+        this.operation = operation;
         this.lane = lane;
         this.prefix = ByteString.copyFromUtf8(operation.word()
                 + switch (lane) {
@@ -126,8 +131,20 @@ final class TaskQueue {
                 unread = place;
                 return false;
             }
+            if (row.getCall().getSubject().isEmpty()) {
+                LOG.error(
+                        "{} passes over a queued {} whose row can't be read, and names no order",
+                        store.id(),
+                        operation.word());
+                return true;
+            }
             Task task = Task.load(
-                    store.number(), format, store.slots().of(row.getCall().getSubject()), place, row);
+                    store.number(),
+                    format,
+                    operation,
+                    store.slots().of(row.getCall().getSubject()),
+                    place,
+                    row);
             task.retryLane = lane.isFirstAttempt() ? null : lane;
             remember(task);
             return true;

@@ -216,6 +216,20 @@ public final class StepWork {
             hold = hold.withWarehouseUnchecked();
         }
         switch (finding) {
+            case Reconciliation.Due(CallRequest request)
+            when !request.isWhole(operation, subject) -> {
+                // Its key has been closed, and a replay can do no more than look it up again.
+                Call lost = call.withKey(CallKey.after(tries.of(operation)))
+                        .withDoubt(false)
+                        .asOf(tx.incarnation());
+                behind = true;
+                String error = "what its " + operation.word() + " must say has been lost; ";
+                if (forward) {
+                    park(lost, Reason.PROCESSING_ERROR, error + "cancel the order");
+                } else {
+                    refuse(lost, error + "settle it with the provider");
+                }
+            }
             case Reconciliation.Due(CallRequest request) -> {
                 amend(existing().phase(), existing().parked(), existing().refused());
                 return Optional.of(asking(call, request)

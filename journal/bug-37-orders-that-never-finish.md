@@ -1,0 +1,16 @@
+# Orders that could never finish
+
+**Found by** a model that read the manual and the journal, and shown on real processes by an independent model tester. The unreadable row was only reasoned. The long tracking number,
+the time with 12 decimals and the two unusable look-ups have their own entry.
+
+| Case | Cause | Fix | Test |
+|---|---|---|---|
+| The warehouse refuses an `unbook` for good. The cancelled order kept its hold and its goods | The other undos wait for the unbooking, so it could not be dismissed | A dismissal now stands for the unbooking, and the release and the void follow | `IntakeTest.aDismissedUnbookingLetsTheGoodsAndTheHoldGo` |
+| Every authorization arrives 3.5 s late, with a time-out of 1 s. Each replay got stuck again | A key in doubt is closed before the next is used, and closing came first every time | Once keys have been closed, each replay doubles the call's time-out, up to eight times | `RetryBudgetTest.replaysOutwaitAProviderThatIsAlwaysLate` |
+| A queued call's row can't be decoded. The scan threw outside any transaction, on each leader in turn | No way to go on without the request | The call is kept with only its key, and looked up. If it has executed it is adopted. Otherwise it is a dead letter, and the order can be cancelled | `UnreadableTaskTest` |
+
+**Wrong guess.** For the late provider I first meant to wait longer before closing a key. That also slows the recovery from an ordinary outage in which calls hang, and the void at the budget's end closes the key anyway.
+
+**Cost.** A replay into a provider that hangs can take up to eight time-outs longer to get stuck.
+
+**What is left.** A row so damaged that it names no order is logged and passed over, and its order stays pending. Rows have checksums, so only a bug could write one.
