@@ -14,3 +14,13 @@ the time with 12 decimals and the two unusable look-ups have their own entry.
 **Cost.** A replay into a provider that hangs can take up to eight time-outs longer to get stuck.
 
 **What is left.** A row so damaged that it names no order is logged and passed over, and its order stays pending. Rows have checksums, so only a bug could write one.
+
+## Still open: one service restored alone
+
+With `--service-nodes`, all three replicas of one service go back in time. Its streams stop, and later orders stay pending. `BeyondARestoreTest` shows it, and is expected to fail. I worked three designs through on paper and wrote none of them.
+
+| Design | Why not |
+|---|---|
+| Let the sender's numbers jump at a cold start, so that its new events pass the subscriber's mark | The restored service's inbox is still stopped. If it is intake, its new orders would then be booked and never confirmed, which is worse than today |
+| Also let the inbox step over the gap | New orders would finish, and the tester's script would pass. But the orders in the gap would hang unseen, and one whose payment row is an old `PARKED` would ship with no capture. A loud stop becomes a silent loss |
+| Also have intake go through its unfinished orders and tell the restored step which phase each is in | This is the one to build. It must wait for the step's own stale call, must not overtake a real replay, and has no payment token for orders that payment forgot. A gap is also missed today if the sender's leader has changed since, because a new leader names 0 as the predecessor |

@@ -79,7 +79,8 @@ public record Node(
         }
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
-        RegionGates payment = new RegionGates(paymentClock.watch(paymentRegions), settings.shards(), settings.callTimeout(), newGate);
+        RegionGates payment =
+                new RegionGates(paymentClock.watch(paymentRegions), settings.shards(), settings.callTimeout(), newGate);
         RegionGates warehouse = new RegionGates(warehouseRegions, settings.shards(), settings.callTimeout(), newGate);
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(

@@ -24,6 +24,7 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two orders wait for payment, and the row of the first one's call is spoilt. */
 class UnreadableTaskTest {
@@ -57,6 +58,14 @@ class UnreadableTaskTest {
         restartWith(_ -> NONSENSE);
 
         assertThat(statuses()).contains(Status.REJECTED);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a dead letter needs the order's name", withExceptions = AssertionError.class)
+    void norDoesItLeaveItsOwnOrderPending() {
+        restartWith(_ -> NONSENSE);
+
+        assertThat(statuses()).doesNotContain(Status.PENDING);
     }
 
     private void restartWith(UnaryOperator<ByteString> spoil) {

@@ -1,17 +1,17 @@
 package larkspur.providers;
 
-import larkspur.transport.HttpRequest;
-import larkspur.transport.Headers;
-import larkspur.events.Operation;
-import java.util.function.Consumer;
-import java.util.List;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.function.Consumer;
+import larkspur.events.Operation;
 import larkspur.platform.Loop;
+import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 
 /**
@@ -76,7 +76,8 @@ public final class ProviderClock implements InstantSource {
 
     /** Returns the same clients, whose answers set this clock. A node may have no calls to make, so it also probes them in turn. */
     public List<HttpClient> watch(List<HttpClient> regions) {
-        List<HttpClient> watched = regions.stream().<HttpClient>map(Watched::new).toList();
+        List<HttpClient> watched =
+                regions.stream().<HttpClient>map(Watched::new).toList();
         probeIfQuiet(watched, 0);
         return watched;
     }

@@ -1,13 +1,13 @@
 package larkspur.providers;
 
-import larkspur.transport.HttpClient;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;

@@ -12,9 +12,14 @@ import java.util.Map;
 import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds last 8 s, which is far less than the retry budget. */
 class HoldExpiryTest {
@@ -194,6 +199,34 @@ class HoldExpiryTest {
             assertThat(shop.executed()).doesNotContain("book");
             assertParked(shop, orders);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the warehouse can refuse a call that is late", withExceptions = AssertionError.class)
+    void norDoesItAtAWarehouseThatIgnoresItsDeadline() {
+        Plant heedless = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, callback) -> {
+                    String key = request.headers().get("idempotency-key");
+                    Headers rest = key == null ? request.headers() : Headers.of("idempotency-key", key);
+                    client.send(
+                            HttpRequest.of(request.method(), request.target(), rest, request.body()),
+                            timeout,
+                            callback);
+                };
+            }
+        };
+        List<String> executed = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 2), heedless, shop -> {
+                    shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");
+                    shop.fail("late book", "refuse lookup");
+                    shop.place(1);
+                    shop.idle(20);
+                    return shop.executed();
+                });
+
+        assertThat(executed).doesNotContain("book");
     }
 
     private static void stepClocks(Shop shop, int hours) {

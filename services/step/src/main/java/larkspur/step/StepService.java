@@ -123,13 +123,13 @@ public final class StepService implements Caller {
         boolean holdsOrderUp = event.type() == startType
                 ? step.isNew()
                 : replayIn(event)
-                        .filter(replay -> step.isToRenew(replay)
-                                || (replay.resumes() && (step.isParked() || hasParkedStart(tx, event))))
+                        .filter(replay -> step.replaying().isToRenew(replay)
+                                || (replay.resumes() && (step.replaying().isParked() || hasParkedStart(tx, event))))
                         .isPresent();
         if (holdsOrderUp) {
-            step.announceParked(Reason.PROCESSING_ERROR, error);
+            step.state().announceParked(Reason.PROCESSING_ERROR, error);
         } else {
-            step.announceFollowUpParked(Reason.PROCESSING_ERROR, error);
+            step.state().announceFollowUpParked(Reason.PROCESSING_ERROR, error);
         }
     }
 
@@ -180,7 +180,7 @@ public final class StepService implements Caller {
     @Override
     public void onFollowUpFailed(Transaction tx, Subject subject, Call call, String error, Duration budget) {
         if (rules.isRepeatable() && call.operation() == rules.effect().undo) {
-            stepOf(tx, subject, call).reversalFailed(error, budget);
+            stepOf(tx, subject, call).replaying().reversalFailed(error, budget);
         }
     }
 
@@ -196,9 +196,10 @@ public final class StepService implements Caller {
                 ReversalWaits.remove(tx, wait);
                 Subject order = tx.subject(wait.order());
                 StepWork step = stepOf(new OrderWork(tx, order, wait.replay(), false));
-                if (step.awaitsReversal(wait.replay())) {
+                if (step.replaying().awaitsReversal(wait.replay())) {
                     long failing = isDown.test(rules.effect().undo)
-                            ? step.reversalFailed("the last hold could not be voided: the provider was down", budget)
+                            ? step.replaying()
+                                    .reversalFailed("the last hold could not be voided: the provider was down", budget)
                             : 0;
                     ReversalWaits.add(tx, order, wait.replay(), failing);
                 }
@@ -217,7 +218,7 @@ public final class StepService implements Caller {
         if (call.operation() == forwardOperation()) {
             stepOf(tx, subject, call).park(call, Reason.PROCESSING_ERROR, error);
         } else {
-            stepOf(tx, subject, call).refuse(call, error);
+            stepOf(tx, subject, call).replaying().refuse(call, error);
         }
     }
 
@@ -231,7 +232,7 @@ public final class StepService implements Caller {
                 work.tx().redeliver(again.toBuilder().setReplay(work.replay()).build());
             }
         }
-        stepOf(work).replay(replay);
+        stepOf(work).replaying().replay(replay);
     }
 
     /** One that can't be read is taken to ask for everything. A replay of follow-ups alone holds nothing up. */

@@ -1,0 +1,163 @@
+package larkspur.step;
+
+import java.time.Duration;
+import java.util.Objects;
+import larkspur.events.CallRequest;
+import larkspur.events.OrderEvent.FollowUpParked;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderEvent.Replayed.Scope;
+import larkspur.events.OrderEvent.StepDelayed;
+import larkspur.events.OrderEvent.StepParked;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.rules.Backoff;
+import larkspur.rules.Call;
+import larkspur.rules.CallKey;
+import larkspur.step.v1.StepRow.Phase;
+import org.jspecify.annotations.Nullable;
+
+/** What a replay does to a step: it resumes what was parked, or renews a hold, for which it may have to wait for a void. */
+record Replaying(OpenStep step) {
+    /** The goods are booked, and the hold is gone. Only a replay may make another. */
+    void lapsed(Call capture, String answer) {
+        CallRequest authorization = step.existing().request();
+        if (authorization == null) {
+            refuse(
+                    capture.withDoubt(false),
+                    answer + ", and an earlier release kept no payment token to authorize again with");
+        } else if (step.replay > step.hold.heldInReplay()) {
+            renew(
+                    Objects.requireNonNull(CallRequest.in(capture).of()),
+                    authorization.renewingIn(step.tx.incarnation()));
+        } else {
+            refuse(capture.withDoubt(false), answer + "; a replay authorizes again");
+        }
+    }
+
+    /** A follow-up can't be done, and waits for a replay. If it is in doubt, it may have executed all the same. */
+    void refuse(Call call, String error) {
+        step.count(call);
+        StepState current = step.existing();
+        if (current.phase() == Phase.REVERSING_TO_RESUME) {
+
+            stopWaiting(call, step.hold.confirmed() ? OpenStep.reasonToRefuse(call) : Reason.PROCESSING_ERROR, error);
+        } else {
+            step.amend(current.phase(), current.parked(), call);
+            step.announceFollowUpParked(OpenStep.reasonToRefuse(call), error);
+        }
+    }
+
+    /** Whether this replay still waits for a reversal. */
+    boolean awaitsReversal(int inReplay) {
+        return step.isIn(Phase.REVERSING_TO_RESUME)
+                && step.existing().parkedCall().replay() == inReplay;
+    }
+
+    /**
+     * An undo has no budget, but a replay that waits for one does. Returns how long it has been failing.
+     *
+     * @param error how the undo has failed just now
+     */
+    long reversalFailed(String error, Duration budget) {
+        if (!step.isIn(Phase.REVERSING_TO_RESUME)) {
+            return 0;
+        }
+        if (step.hold.reversalFailingSince() == 0) {
+            step.hold = step.hold.failingSince(step.tx.elapsedMillis());
+            step.amend(Phase.REVERSING_TO_RESUME, step.existing().parked(), null);
+        }
+        long failing = Math.max(0, step.tx.elapsedMillis() - step.hold.reversalFailingSince());
+        if (failing >= budget.toMillis()) {
+            stopWaiting(null, Steps.unavailable(step.rules.step()), error);
+        } else {
+            long nextAttemptAt =
+                    step.tx.wallMillis() + Backoff.of(step.subject.key()).nextAttemptAt(failing) - failing;
+            step.publish(
+                    step.existing().parkedCall().replay(), new StepDelayed(step.rules.step(), failing, nextAttemptAt));
+        }
+        return failing;
+    }
+
+    /** The replay that was waiting for the reversal gives up. The reversal is still owed. */
+    private void stopWaiting(@Nullable Call refused, Reason reason, String error) {
+        Call parked = step.existing().parkedCall();
+        step.amend(Phase.REVERSING, parked, refused);
+        step.publish(
+                Math.max(step.replay, parked.replay()),
+                step.hold.confirmed()
+                        ? new FollowUpParked(step.rules.step(), reason, error)
+                        : new StepParked(step.rules.step(), reason, error, false, step.nextTry(), false));
+    }
+
+    void replay(Replayed replayed) {
+        if (step.state == null) {
+            return;
+        }
+        if (replayed.scope() == Scope.DISMISS) {
+            new Undoing(step).dismiss(step.state);
+        } else if (isToRenew(replayed)) {
+            renewUncaptured(step.state, replayed);
+        } else {
+            step.retryRefused(step.state);
+            if ((replayed.resumes() || step.hold.confirmed()) && isParked()) {
+                resume(step.state.parkedCall(), replayed);
+            } else {
+                step.amend(step.state.phase(), step.state.parked(), null);
+            }
+        }
+    }
+
+    boolean isParked() {
+        return step.isIn(Phase.PARKED) || step.isIn(Phase.REVERSING);
+    }
+
+    boolean isToRenew(Replayed replayed) {
+        return replayed.renews() && step.isIn(Phase.DONE);
+    }
+
+    private void resume(Call parked, Replayed replayed) {
+        CallRequest request = CallRequest.in(parked);
+        if (request.renewedIn() != 0) {
+            request = renewing(request, replayed);
+        }
+        Call again = step.asking(
+                        parked, request.withHoldUntil(replayed.holdExpiresAt().orElse(request.holdExpiresAt())))
+                .inReplay(step.replay);
+        if (step.isIn(Phase.PARKED)) {
+            step.submit(again);
+            step.enter(Phase.CALLING, null);
+        } else {
+            awaitReversal(again);
+        }
+    }
+
+    private void renewUncaptured(StepState done, Replayed replayed) {
+        CallRequest request = done.request();
+        if (request != null) {
+            renew(done.madeKey(), renewing(request, replayed));
+        } else {
+            step.announceParked(
+                    Reason.HOLD_EXPIRED,
+                    "version 0.1.0 kept no payment token to authorize again with; cancel the order");
+        }
+    }
+
+    /** A renewal that is only retraced was asked for before the cold start, so it takes whatever hold was made for it. */
+    private CallRequest renewing(CallRequest request, Replayed replayed) {
+        return request.renewingIn(
+                replayed.scope() == Scope.RETRACE_RENEWAL
+                        ? Math.max(1, step.tx.incarnation() - 1)
+                        : step.tx.incarnation());
+    }
+
+    private void renew(CallKey held, CallRequest authorization) {
+        step.callUndo(held);
+        awaitReversal(step.newCall(step.rules.effect().operation, authorization));
+    }
+
+    private void awaitReversal(Call next) {
+        step.hold = step.hold.failingSince(0);
+        step.enter(Phase.REVERSING_TO_RESUME, next);
+        ReversalWaits.add(step.tx, step.subject, step.replay, 0);
+    }
+}

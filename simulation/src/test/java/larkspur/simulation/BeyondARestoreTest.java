@@ -1,0 +1,123 @@
+package larkspur.simulation;
+
+import static larkspur.simulation.RestoreTest.awaitStuck;
+import static larkspur.simulation.RestoreTest.restore;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a restore still costs. */
+class BeyondARestoreTest {
+    private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
+
+    @Test
+    @ExpectedToFail(value = "no backup holds the order or its key", withExceptions = AssertionError.class)
+    void aKeyThatWasUsedAfterTheCopyIsNotChargedAgain() {
+        List<String> executed = outcome(SMALL, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            Exchange request =
+                    shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER).build();
+            shop.ask(request.toBuilder());
+            shop.idle(5);
+            restore(shop, copy);
+            shop.ask(request.toBuilder());
+            shop.idle(5);
+            return shop.executed();
+        });
+
+        assertThat(executed).containsOnlyOnce("capture");
+    }
+
+    @Test
+    @ExpectedToFail(value = "until its look-up an order shows the copy's status", withExceptions = AssertionError.class)
+    void aConfirmedOrderNeverReadsStuckAgain() {
+        String status = outcome(SMALL, shop -> {
+            SeenOrder order = stuckAtPayment(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.idle(5);
+            restore(shop, copy, "refuse lookup");
+            return shop.read(order).getStatus();
+        });
+
+        assertThat(status).isEqualTo("confirmed");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with no provider to ask, a restart looks like a restore",
+            withExceptions = AssertionError.class)
+    void aStuckOrderReadsUnchargedAfterARestartWithBothProvidersDown() {
+        String charge = outcome(SMALL, shop -> {
+            SeenOrder order = stuckAtPayment(shop);
+            restore(shop, shop.world.backups.take(), "refuse lookup");
+            shop.idle(20);
+            return shop.read(order).getCharge();
+        });
+
+        assertThat(charge).isEqualTo("uncharged");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the streams to and from that service stop", withExceptions = AssertionError.class)
+    void ordersFinishAfterOneServiceAloneIsRestored() {
+        List<Integer> others = List.of(0, 1, 2);
+        List<Integer> payment = List.of(3, 4, 5);
+        Plan apart = Plan.scripted(
+                        List.of("", "", "", "", "", ""),
+                        1,
+                        1000,
+                        Duration.ofSeconds(5),
+                        Duration.ofSeconds(1),
+                        SimulatedCluster.SMALL,
+                        9)
+                .with(Map.of("intake", others, "stock", others, "shipping", others, "payment", payment), List.of());
+        String status = outcome(apart, shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.place(3);
+            shop.idle(5);
+            payment.forEach(shop.world.fleet.cluster()::kill);
+            payment.forEach(node ->
+                    shop.world.fleet.cluster().disk(node).restore(copy.disks().get(node)));
+            shop.world.fleet.leaders().forgetTerms();
+            payment.forEach(shop.world.fleet::startIfDead);
+            shop.awaitNodes();
+            List<Exchange> later = shop.place(1);
+            shop.idle(60);
+            return shop.read(later).getFirst().getStatus();
+        });
+
+        assertThat(status).isIn("confirmed", "stuck");
+    }
+
+    private static SeenOrder stuckAtPayment(Shop shop) {
+        shop.fail("refuse authorize");
+        SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        awaitStuck(shop, order);
+        return order;
+    }
+
+    /** A script that breaks down throws another exception than the one that is expected. */
+    static <T> T outcome(Plan plan, Plant plant, Function<Shop, T> script) {
+        try {
+            Shop shop = new Shop(new World(1, plan, plant));
+            shop.awaitNodes();
+            return script.apply(shop);
+        } catch (AssertionError e) {
+            throw new IllegalStateException("the script did not reach its end", e);
+        }
+    }
+
+    private static <T> T outcome(Plan plan, Function<Shop, T> script) {
+        return outcome(plan, Plant.NONE, script);
+    }
+}
