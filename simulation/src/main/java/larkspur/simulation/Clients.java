@@ -89,8 +89,17 @@ final class Clients {
     }
 
     void intervene(String verb, SeenOrder order, Consumer<Exchange> then) {
+        intervene(verb, order, OPERATOR, then);
+    }
+
+    /** Under a key, so that it can be sent again if its answer doesn't come. */
+    void intervene(String verb, SeenOrder order, String key, Consumer<Exchange> then) {
+        intervene(verb, order, OPERATOR.with("idempotency-key", key), then);
+    }
+
+    private void intervene(String verb, SeenOrder order, Headers headers, Consumer<Exchange> then) {
         story.tell(story.micros(), () -> "an operator asks to " + verb + " " + order.getId());
-        record(reading(order), HttpRequest.post(pathOf(order) + "/" + verb, OPERATOR, new byte[0]), answered -> {
+        record(reading(order), HttpRequest.post(pathOf(order) + "/" + verb, headers, new byte[0]), answered -> {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
             }

@@ -32,7 +32,7 @@ class ProxyRefusalTest {
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return (request, timeout, callback) -> client.send(request, timeout, answer -> {
-                if (request.path().equals(path) && refusals-- > 0) {
+                if (request.method().equals("POST") && request.path().equals(path) && refusals-- > 0) {
                     loop.schedule(Duration.ofMillis(200), () -> callback.accept(bare(status)));
                 } else {
                     callback.accept(answer);

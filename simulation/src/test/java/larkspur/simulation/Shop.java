@@ -133,10 +133,11 @@ final class Shop {
 
     /** Replays or cancels an order, and returns the first answer. */
     Exchange intervene(String verb, SeenOrder order) {
+        String key = "action-" + world.clients.history().size();
         return world.insist(
                 verb,
                 then -> world.clients.intervene(
-                        verb, order, answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
+                        verb, order, key, answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
     }
 
     /** Replaces both providers' faults. A rule is a fault and an operation, as in "refuse book". */
