@@ -6,6 +6,7 @@ import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSVerifier;
 import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import java.security.MessageDigest;
@@ -13,7 +14,9 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies customers' tokens: JWTs that the storefront signs with HS256. No message quotes any part of one. */
@@ -25,6 +28,8 @@ final class Tokens {
     private static final Duration LEEWAY = Duration.ofSeconds(30);
     /** Bounds the parsing that a stranger can cause. */
     private static final int MAX_CHARS = 2048;
+    /** The library turns seconds into milliseconds, which would overflow past this. */
+    private static final long LATEST_SECONDS = Long.MAX_VALUE / 2000;
 
     private final List<JWSVerifier> verifiers;
     private final InstantSource clock;
@@ -89,7 +94,7 @@ final class Tokens {
             }
             for (JWSVerifier verifier : verifiers) {
                 if (jwt.verify(verifier)) {
-                    return jwt.getJWTClaimsSet();
+                    return usedClaims(JSONObjectUtils.parse(jwt.getPayload().toString()));
                 }
             }
             throw invalid("is not signed with one of this cluster's token keys");
@@ -100,6 +105,25 @@ final class Tokens {
             // log.
             throw invalid("must be a well-formed JWT, signed with HS256");
         }
+    }
+
+    /** The library would also judge the claims that are not used here. */
+    private static JWTClaimsSet usedClaims(Map<String, Object> all) {
+        Map<String, Object> used = new HashMap<>();
+        JWTClaimsSet claims = new JWTClaimsSet.Builder().build();
+        for (String name : List.of("sub", "aud", "exp", "nbf")) {
+            Object value = all.get(name);
+            if (!name.equals("sub") && value instanceof Number time && Math.abs(time.doubleValue()) > LATEST_SECONDS) {
+                throw invalid("has an " + name + " that is out of range. It counts seconds");
+            }
+            used.put(name, value);
+            try {
+                claims = JWTClaimsSet.parse(used);
+            } catch (ParseException _) {
+                throw invalid("has a value of the wrong type as its " + name);
+            }
+        }
+        return claims;
     }
 
     private static JWSVerifier verifier(String key) {

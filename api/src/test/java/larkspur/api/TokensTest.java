@@ -73,6 +73,22 @@ class TokensTest {
     }
 
     @Test
+    void otherClaimsAreIgnoredWhateverTheirType() {
+        String claims = claims("alice", NOW + 60).replace("}", ", \"jti\": 17, \"iss\": 42, \"iat\": \"now\"}");
+
+        assertThat(list(token(claims)).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aTimeThatIsNoTimeIsRefusedByName() {
+        String claims = claims("alice", NOW + 60);
+
+        assertRefused(token(claims("alice", (1L << 61) + NOW + 60)), "exp that is out of range");
+        assertRefused(token(claims.replace("}", ", \"nbf\": 1e300}")), "nbf that is out of range");
+        assertRefused(token(claims.replace("}", ", \"nbf\": \"now\"}")), "wrong type as its nbf");
+    }
+
+    @Test
     void onlyHs256UnderATokenKeyIsASignature() {
         String claims = claims("alice", NOW + 60);
         String[] bobs = token(claims("bob", NOW + 60)).split("\\.", -1);
