@@ -3,6 +3,7 @@ package larkspur.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import larkspur.client.Problem;
 import larkspur.client.Router;
 import larkspur.load.Workload.Simulator;
@@ -48,6 +50,11 @@ final class Controls {
     }
 
     void prepare(Visits visits, Schedule schedule) throws IOException {
+        for (Workload.Step step : workload.timeline()) {
+            if (step.action() instanceof Workload.Replay(JsonNode filter)) {
+                requireKnown(filter);
+            }
+        }
         for (Simulator provider : Simulator.values()) {
             putSettings(provider, object().set("latency_ms", workload.latencyMs()));
         }
@@ -120,6 +127,19 @@ final class Controls {
         if (Client.status(result) / 100 != 2) {
             throw new LoadException("The %s simulator at %s did not take PUT %s %s: %s"
                     .formatted(provider.word(), url, path, body, Problem.of(result)));
+        }
+    }
+
+    /** Only the cluster knows the names, and a list takes the same ones as a replay. */
+    private void requireKnown(JsonNode filter) {
+        String query = filter.propertyStream()
+                .map(field -> "&" + field.getKey() + "="
+                        + URLEncoder.encode(field.getValue().asString("?"), UTF_8))
+                .collect(Collectors.joining());
+        HttpRequest list = HttpRequest.get("/v1/dead-letters?limit=1" + query, Requests.bearer(target.operatorKey()));
+        HttpClient.Result result = control.await(router.topology().nodes().getFirst(), list);
+        if (Client.status(result) == 400) {
+            throw new LoadException("The timeline's replay " + filter + " is wrong: " + Problem.of(result));
         }
     }
 

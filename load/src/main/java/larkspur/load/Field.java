@@ -3,6 +3,7 @@ package larkspur.load;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import picocli.CommandLine.TypeConversionException;
 import tools.jackson.databind.JsonNode;
@@ -44,6 +45,10 @@ record Field(String path, JsonNode json) {
     }
 
     double number(double least, double most) {
+        if (json.isString() && json.asString().strip().matches("[1-9]\\d{0,2}\\.\\d{3}")) {
+            throw refusal("is %s, where the point may mark decimals or thousands. Write the number without quotes"
+                    .formatted(json));
+        }
         double value = json.asDouble(Double.NaN);
         if (!present() || !(value >= least && value <= most)) {
             throw expected("a number from " + plain(least) + " to " + plain(most));
@@ -101,6 +106,12 @@ record Field(String path, JsonNode json) {
     LoadException expected(String what) {
         String found = json.isContainer() ? (json.isArray() ? "a list" : "an object") : json.toString();
         return refusal(json.isMissingNode() ? "is missing; it must be " + what : "must be " + what + ", not " + found);
+    }
+
+    void requireNo(Optional<String> mistake) {
+        if (mistake.isPresent()) {
+            throw refusal("is wrong: " + mistake.get());
+        }
     }
 
     LoadException refusal(String cause) {

@@ -13,11 +13,12 @@ import larkspur.load.Workload.Action;
 import larkspur.load.Workload.Mark;
 import larkspur.load.Workload.Simulator;
 import larkspur.load.Workload.Step;
+import larkspur.simulators.ControlCheck;
+import larkspur.simulators.Provider;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -259,19 +260,26 @@ final class WorkloadFile {
                         value.isPercentage()
                                 ? firstRate * value.percentage(MOST_RATE / firstRate)
                                 : value.number(0, MOST_RATE));
-            case "faults" -> new Workload.SetFaults(provider(step.get("provider")), rules(value));
-            case "settings" -> new Workload.SetSettings(provider(step.get("provider")), value.object());
-            default -> new Workload.Replay(value.object());
+            case "faults" -> faults(provider(step.get("provider")), value);
+            case "settings" -> {
+                value.requireNo(ControlCheck.mistakeInSettings(value.object()));
+                yield new Workload.SetSettings(provider(step.get("provider")), value.json());
+            }
+            default -> new Workload.Replay(value.only("service", "reason").json());
         };
     }
 
-    private static JsonNode rules(Field field) {
+    /** A simulator takes a share only as a number. */
+    private static Action faults(Simulator provider, Field field) {
+        ArrayNode rules = JSON.createArrayNode();
         for (Field rule : field.list()) {
-            if (!rule.object().path("fault").isString()) {
-                throw rule.get("fault").expected("the name of a fault, like \"refuse\"");
+            ObjectNode copy = rules.addObject().setAll((ObjectNode) rule.object());
+            if (rule.get("share").present()) {
+                copy.put("share", rule.get("share").share());
             }
         }
-        return field.json();
+        field.requireNo(ControlCheck.mistakeInFaults(Provider.valueOf(provider.name()), rules));
+        return new Workload.SetFaults(provider, rules);
     }
 
     private static Simulator provider(Field field) {

@@ -3,6 +3,7 @@ package larkspur.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
@@ -268,6 +269,16 @@ class LoadTest {
         assertThat(summary.refusedByCode()).isEqualTo(Map.of("backlog_full", 100L));
         assertThat(summary.accepted() + summary.unknown()).isZero();
         assertThat(exchanges()).hasSize(100);
+    }
+
+    @Test
+    void aReplayThatTheClusterWouldRefuseEndsTheRunBeforeAnyOrder() throws IOException {
+        shop.override = (_, request) ->
+                request.path().equals("/v1/dead-letters") ? FakeShop.problem(400, "invalid_request") : null;
+        String workload = file("{\"timeline\": [{\"at\": \"80%\", \"replay\": {\"service\": \"paiment\"}}]}");
+
+        assertThatThrownBy(() -> run(workload, 200)).hasMessageContaining("paiment");
+        assertThat(shop.controls).isEmpty();
     }
 
     @Test

@@ -49,6 +49,17 @@ class WorkloadFileTest {
                 .containsExactly(0L, 500L, 3_000L, 3_250L, 3_500L, 3_750L);
     }
 
+    @Test
+    void aFaultsShareMayBeAPercentage() throws IOException {
+        Workload workload = read("""
+                {"timeline": [{"at": 1, "provider": "payment", "faults": [{"fault": "refuse", "share": "5%"}]}]}""");
+
+        assertThat(workload.timeline().getFirst().action())
+                .isInstanceOfSatisfying(
+                        Workload.SetFaults.class,
+                        step -> assertThat(step.rules()).hasToString("[{\"fault\":\"refuse\",\"share\":0.05}]"));
+    }
+
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             []                                                | the file must be an object, not a list
@@ -69,6 +80,10 @@ class WorkloadFileTest {
             {"timeline": [{"at": "2m", "rate": 1}]}           | timeline[0].at is "2m", after the run
             {"timeline": [{"at": 1, "faults": []}]}           | timeline[0].provider is missing
             {"timeline": [{"at": 1, "rate": 1, "replay": {}}]} | timeline[0] must have exactly one
+            {"customers": {"count": "40.000"}}                | decimals or thousands
+            {"timeline": [{"at": 1, "replay": {"servce": "stock"}}]} | timeline[0].replay.servce is not a field
+            {"timeline": [{"at": 1, "provider": "payment", "faults": [{"fault": "refuze"}]}]} | one of [refuse, hang
+            {"timeline": [{"at": 1, "provider": "payment", "settings": {"capasity": 1}}]} | timeline[0].settings is wrong
             """)
     void aMistakeIsNamed(String json, String message) {
         assertThatThrownBy(() -> read(json))
