@@ -55,6 +55,7 @@ public final class Identity {
      *
      * @return when the certificate expires
      * @throws IllegalArgumentException that names the cause
+     * @throws IllegalStateException if the cause is the date, which may pass: a machine can boot before its clock is set
      */
     public Instant rehearse(String host) {
         EmbeddedChannel caller = new EmbeddedChannel();
@@ -72,15 +73,14 @@ public final class Identity {
                     .toInstant();
         } catch (Exception e) {
             String trouble = TlsTrouble.of(e).orElseGet(e::toString);
-            throw new IllegalArgumentException(
-                    "%s can't serve %s: %s"
-                            .formatted(
-                                    dir,
-                                    host,
-                                    trouble.contains("CertificateVerify")
-                                            ? "key.pem is not the key of cert.pem"
-                                            : trouble),
-                    e);
+            String message = "%s can't serve %s: %s"
+                    .formatted(
+                            dir,
+                            host,
+                            trouble.contains("CertificateVerify") ? "key.pem is not the key of cert.pem" : trouble);
+            throw TlsTrouble.isOfDates(e)
+                    ? new IllegalStateException(message, e)
+                    : new IllegalArgumentException(message, e);
         } finally {
             caller.finishAndReleaseAll();
             server.finishAndReleaseAll();

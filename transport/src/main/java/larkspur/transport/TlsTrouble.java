@@ -28,6 +28,13 @@ public final class TlsTrouble {
                 : Optional.empty();
     }
 
+    /** Whether a certificate was refused for being outside its dates, by this machine's clock. */
+    static boolean isOfDates(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .anyMatch(cause -> cause instanceof CertificateExpiredException
+                        || cause instanceof CertificateNotYetValidException);
+    }
+
     private static String explain(List<Throwable> causes) {
         for (Throwable cause : causes) {
             String text = String.valueOf(cause.getMessage());
