@@ -13,6 +13,7 @@
   </turboFilter>
   <appender name="text" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <immediateFlush>${larkspur.log.flush:-true}</immediateFlush>
     <encoder>
       <!-- One line for each event, stack trace included, so that no text of a user's can pass for another event. -->
       <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %logger{0}: %replace(%replace(%msg%n%ex){'\s+\z', ''}){'[\p{Cc}\u2028\u2029]+', ' | '}%n%nopex</pattern>
@@ -20,6 +21,7 @@
   </appender>
   <appender name="json" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
+    <immediateFlush>${larkspur.log.flush:-true}</immediateFlush>
     <encoder class="ch.qos.logback.classic.encoder.JsonEncoder">
       <withFormattedMessage>true</withFormattedMessage>
       <withSequenceNumber>false</withSequenceNumber>
@@ -28,12 +30,12 @@
       <withMDC>false</withMDC>
     </encoder>
   </appender>
-  <logger name="io.microraft" level="${LARKSPUR_RAFT_LOG_LEVEL:-ERROR}"/>
+  <logger name="io.microraft" level="${larkspur.raft.log.level:-ERROR}"/>
   <!-- The feed says once why it can't send. Kafka's client would say so at every attempt. -->
-  <logger name="org.apache.kafka" level="${LARKSPUR_KAFKA_LOG_LEVEL:-OFF}"/>
+  <logger name="org.apache.kafka" level="${larkspur.kafka.log.level:-OFF}"/>
   <!-- Netty would warn on a machine without a network card, though it only wants a number for its channels' names. -->
   <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
-  <root level="${LARKSPUR_LOG_LEVEL:-INFO}">
+  <root level="${larkspur.log.level:-INFO}">
     <appender-ref ref="${larkspur.log.format:-text}"/>
   </root>
 </configuration>

@@ -50,6 +50,10 @@ public record Keys(List<String> storefront, List<String> operator, List<String> 
         require(
                 keys.stream().allMatch(key -> key.matches("\\p{Graph}+")),
                 option + " must be visible ASCII characters, without spaces, and with a comma between two keys");
+        // Taken as they are, these would make one key that no caller has out of a list of those that callers do have.
+        require(
+                keys.stream().noneMatch(key -> key.matches("[\"'\\[].*|.*[\"'\\]]|.*;.*")),
+                option + " must be written as KEY or OLD,NEW, without quotes, brackets or semicolons");
         return keys.stream().distinct().toList();
     }
 

@@ -99,7 +99,14 @@ final class Api {
 
     /** One read, with the key and with no retry. Empty unless it answers 200. */
     Optional<JsonNode> peek(URI url) {
-        return probe(trust, authorized(request("GET", url, "", PROBE_TIMEOUT))).map(Api::json);
+        return probe(trust, authorized(request("GET", url, "", PROBE_TIMEOUT)), 200)
+                .map(Api::json);
+    }
+
+    /** Whether this node answers, and does not know the key. */
+    boolean isRefusedBy(URI node) {
+        return probe(trust, authorized(request("GET", node.resolve("/v1/topology"), "", PROBE_TIMEOUT)), 401)
+                .isPresent();
     }
 
     /** Whether a read that needs no key answers 200. */
@@ -108,7 +115,7 @@ final class Api {
     }
 
     static boolean isOk(URI url, Trust trust) {
-        return probe(trust, request("GET", url, "", PROBE_TIMEOUT).build()).isPresent();
+        return probe(trust, request("GET", url, "", PROBE_TIMEOUT).build(), 200).isPresent();
     }
 
     /** Sets one of a simulator's controls. */
@@ -121,10 +128,10 @@ final class Api {
         }
     }
 
-    private static Optional<HttpResponse<String>> probe(Trust trust, HttpRequest request) {
+    private static Optional<HttpResponse<String>> probe(Trust trust, HttpRequest request, int status) {
         return trust.blockingClient()
                 .sendAsync(request, BodyHandlers.ofString())
-                .thenApply(answer -> Optional.of(answer).filter(_ -> answer.statusCode() == 200))
+                .thenApply(answer -> Optional.of(answer).filter(_ -> answer.statusCode() == status))
                 .exceptionally(_ -> Optional.empty())
                 .join();
     }

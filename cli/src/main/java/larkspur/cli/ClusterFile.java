@@ -1,14 +1,15 @@
 package larkspur.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
+import larkspur.storage.FileDisk;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -59,15 +60,13 @@ record ClusterFile(
         }
     }
 
-    void write(Path dir) throws IOException {
+    void write(Path dir) {
         writePrivately(in(dir), Json.pretty(this) + "\n");
     }
 
-    /** Whole or not at all, and never readable by others: a temporary file is born with mode 600. */
-    static void writePrivately(Path file, String text) throws IOException {
-        Path draft = Files.createTempFile(file.getParent(), "." + file.getFileName(), null);
-        Files.writeString(draft, text, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    /** Whole or not at all, and durable on return. The command's {@link Umask} keeps it from other users. */
+    static void writePrivately(Path file, String text) {
+        FileDisk.replace(file, text.getBytes(UTF_8));
     }
 
     @Override

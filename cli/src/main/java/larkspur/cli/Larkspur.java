@@ -9,7 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.Security;
 import java.time.Duration;
-import java.util.Locale;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -35,7 +35,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.RunLast;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.UnmatchedArgumentException;
+import picocli.CommandLine.TypeConversionException;
 
 /** The {@code larkspur} command: what all its subcommands share. */
 @Command(
@@ -66,6 +66,8 @@ import picocli.CommandLine.UnmatchedArgumentException;
             CommandLine.HelpCommand.class
         })
 public final class Larkspur {
+    static final String IGNORE_VARIABLES = "--ignore-variables";
+
     @Option(
             names = "--config",
             scope = ScopeType.INHERIT,
@@ -73,6 +75,13 @@ public final class Larkspur {
             paramLabel = "FILE",
             description = "A properties file of options, such as data-dir=/var/lib/larkspur.")
     private @Nullable Path config;
+
+    @Option(
+            names = IGNORE_VARIABLES,
+            scope = ScopeType.INHERIT,
+            hidden = true,
+            description = "Takes no option from a variable, so that a stored command means the same in any shell.")
+    private boolean ignoreVariables;
 
     @Option(
             names = "--pid-file",
@@ -94,15 +103,18 @@ public final class Larkspur {
         // look-up.
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        // Logback would take any other name for an appender that is missing, and log nothing.
-        String format =
-                System.getenv().getOrDefault("LARKSPUR_LOG_FORMAT", "").strip().toLowerCase(Locale.ROOT);
-        if (!format.matches("|text|json")) {
-            System.err.println("larkspur: LARKSPUR_LOG_FORMAT must be text or json");
+        try {
+            Logging.configure(System.getenv());
+        } catch (Failure e) {
+            System.err.println("larkspur: " + e.getMessage());
             System.exit(ExitCode.USAGE);
         }
-        System.setProperty("larkspur.log.format", format.isEmpty() ? "text" : format);
-        System.exit(commandLine(System.getenv()).execute(args));
+        if (List.of(args).indexOf("node") == 0) {
+            Logging.neverWaitForTheReader();
+        }
+        int exitCode = commandLine(System.getenv()).execute(args);
+        System.err.flush();
+        System.exit(exitCode);
     }
 
     static CommandLine commandLine(Map<String, String> environment) {
@@ -112,14 +124,16 @@ public final class Larkspur {
         return commandLine
                 .registerConverter(Duration.class, new DurationConverter())
                 .registerConverter(URI.class, Typed::url)
+                .registerConverter(Path.class, Typed::path)
                 .registerConverter(long.class, Typed::number)
                 .registerConverter(Long.class, Typed::number)
-                .setDefaultValueProvider(new OptionSources(environment, () -> root.config))
+                .setDefaultValueProvider(
+                        new OptionSources(() -> root.ignoreVariables ? Map.of() : environment, () -> root.config))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(110)
                 .setExecutionStrategy(root::execute)
-                .setParameterExceptionHandler((e, _) -> reportUsage(e))
+                .setParameterExceptionHandler((e, _) -> UsageErrors.report(e))
                 .setExecutionExceptionHandler((e, command, _) -> reportFailure(e, command));
     }
 
@@ -144,6 +158,7 @@ public final class Larkspur {
         if (!(parsed.asCommandLineList().getLast().getCommand() instanceof CertsCommand)) {
             Umask.makeNewFilesPrivate();
         }
+        requirePlainArchive(parsed.asCommandLineList().getLast());
         try {
             if (pidFile != null) {
                 PidFile.holdUntilExit(pidFile);
@@ -154,21 +169,16 @@ public final class Larkspur {
         }
     }
 
-    private static int reportUsage(ParameterException e) {
-        CommandLine command = e.getCommandLine();
-        String name = command.getCommandSpec().qualifiedName();
-        if (!command.getSubcommands().isEmpty() && Objects.equals(e.getMessage(), "Missing required subcommand")) {
-            command.usage(command.getErr());
-        } else if (e instanceof UnmatchedArgumentException unmatched
-                && !unmatched.getSuggestions().isEmpty()) {
-            command.getErr()
-                    .printf(
-                            "%s: %s. Did you mean %s?%n",
-                            name, e.getMessage(), unmatched.getSuggestions().getFirst());
-        } else {
-            command.getErr().printf("%s: %s (see `%s --help`)%n", name, e.getMessage(), name);
+    /** A node's {@code --archive} is text, since it may name a bucket, and so no converter has seen it. */
+    private static void requirePlainArchive(CommandLine command) {
+        OptionSpec archive = command.getCommandSpec().findOption("--archive");
+        if (archive != null && archive.<Object>getValue() instanceof String place && !place.matches("\\s*|.*://.*")) {
+            try {
+                Typed.path(place);
+            } catch (TypeConversionException e) {
+                throw new ParameterException(command, "--archive: " + e.getMessage(), e);
+            }
         }
-        return ExitCode.USAGE;
     }
 
     private static int reportFailure(Exception e, CommandLine command) {

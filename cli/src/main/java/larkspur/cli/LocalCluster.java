@@ -60,7 +60,7 @@ final class LocalCluster {
     }
 
     Api api() {
-        return new Api(plan.nodeUrls(), secrets.operatorKey(), trust());
+        return new Api(plan.nodeUrls(), secrets.firstOperatorKey(), trust());
     }
 
     Readiness readiness() {
@@ -68,7 +68,7 @@ final class LocalCluster {
     }
 
     private Readiness readiness(ClusterPlan of) {
-        return new Readiness(of, secrets.operatorKey(), trust());
+        return new Readiness(of, secrets.firstOperatorKey(), trust());
     }
 
     Optional<Path> ca() {
@@ -89,7 +89,7 @@ final class LocalCluster {
     /** Lets {@code node} itself judge its options, before anything is stored or started. */
     void check() {
         var arguments = new ArrayList<>(node(0).arguments());
-        arguments.removeIf(argument -> argument.startsWith("--config="));
+        arguments.removeIf(argument -> argument.startsWith("--config=") || argument.equals(Larkspur.IGNORE_VARIABLES));
         Larkspur.commandLine(secrets.variables())
                 .parseArgs(arguments.toArray(String[]::new))
                 .asCommandLineList()
@@ -116,6 +116,12 @@ final class LocalCluster {
         var asked = readiness();
         List<Member> running =
                 members().filter(member -> member.process().isPresent()).toList();
+        for (Member node : nodes()) {
+            if (running.contains(node) && api().isRefusedBy(node.url())) {
+                throw new Failure("%s runs with other keys than those in %s. Run `larkspur down`, and then this again"
+                        .formatted(node.name(), ClusterFile.in(dir)));
+            }
+        }
         List<Member> absent = members()
                 .filter(member ->
                         !running.contains(member) && (simulators().contains(member) || !asked.answers(member.url())))

@@ -40,7 +40,7 @@ record Member(Path clusterDir, String name, URI url, List<Integer> ports, List<S
     List<String> arguments() {
         List<String> data =
                 name.equals(SHOP) ? List.of() : List.of("--data-dir", dataDir().toString());
-        return Stream.of(options, data, List.of("--pid-file", pidFile().toString()))
+        return Stream.of(options, data, List.of("--pid-file", pidFile().toString(), Larkspur.IGNORE_VARIABLES))
                 .flatMap(List::stream)
                 .toList();
     }

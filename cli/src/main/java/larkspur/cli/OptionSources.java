@@ -1,16 +1,15 @@
 package larkspur.cli;
 
 import java.io.IOException;
-import java.io.StringReader;
 import java.lang.reflect.Field;
+import java.net.URI;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Properties;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import larkspur.load.ClusterOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -24,11 +23,11 @@ import picocli.CommandLine.ParameterException;
 final class OptionSources implements IDefaultValueProvider {
     static final String PREFIX = "LARKSPUR_";
 
-    private final Map<String, String> environment;
+    private final Supplier<Map<String, String>> environment;
     private final Supplier<@Nullable Path> configFlag;
     private final Map<Path, Map<String, String>> files = new HashMap<>();
 
-    OptionSources(Map<String, String> environment, Supplier<@Nullable Path> configFlag) {
+    OptionSources(Supplier<Map<String, String>> environment, Supplier<@Nullable Path> configFlag) {
         this.environment = environment;
         this.configFlag = configFlag;
     }
@@ -41,16 +40,20 @@ final class OptionSources implements IDefaultValueProvider {
                 || namesAnotherCluster(option)) {
             return null;
         }
-        String name = option.longestName();
-        String value = variable(name);
-        Path config = config();
-        if (value.isEmpty() && config != null) {
-            value = files.computeIfAbsent(
-                            config, file -> read(file, option.command().commandLine()))
-                    .getOrDefault(name, "");
-        }
+        String variable = variable(option.longestName());
+        String filed = filed(option);
+        requireOneOwnUrl(option, variable, filed);
         // Picocli expands ${...} and $$ in a default, and a secret may hold those characters.
-        return value.isEmpty() ? null : value.replace("$", "$$");
+        return Stream.of(variable, filed)
+                .filter(value -> !value.isEmpty() && !isForAnotherCommand(option, value))
+                .findFirst()
+                .map(value -> value.replace("$", "$$"))
+                .orElse(null);
+    }
+
+    /** Whether a variable or the file has this option. */
+    boolean has(OptionSpec option) {
+        return !variable(option.longestName()).isEmpty() || !filed(option).isEmpty();
     }
 
     /** {@code --dir} names a cluster whole, so the addresses and keys of another one must not leak into it. */
@@ -61,6 +64,36 @@ final class OptionSources implements IDefaultValueProvider {
                 && option.command().findOption("--dir").getValue() != null;
     }
 
+    /** {@code --nodes} is a count to some commands, and a list of addresses to others. */
+    private static boolean isForAnotherCommand(OptionSpec option, String value) {
+        return option.longestName().equals("--nodes")
+                && (option.isMultiValue() ? value.matches("\\d+") : value.contains(":"));
+    }
+
+    /** To an operator's command {@code --url} is any node. A node that took that for its own would take the other's place. */
+    private static void requireOneOwnUrl(OptionSpec option, String variable, String filed) {
+        if (option.longestName().equals("--url")
+                && option.type() == URI.class
+                && option.originalStringValues().isEmpty()
+                && !variable.isEmpty()
+                && !filed.isEmpty()
+                && !variable.equals(filed)) {
+            throw new ParameterException(
+                    option.command().commandLine(),
+                    "LARKSPUR_URL and the config file give this node different URLs. If the variable was set for"
+                            + " `larkspur status`, unset it. Otherwise give --url");
+        }
+    }
+
+    private String filed(OptionSpec option) {
+        Path config = config();
+        return config == null
+                ? ""
+                : files.computeIfAbsent(
+                                config, file -> read(file, option.command().commandLine()))
+                        .getOrDefault(option.longestName(), "");
+    }
+
     private @Nullable Path config() {
         Path flag = configFlag.get();
         String variable = variable("--config");
@@ -69,49 +102,23 @@ final class OptionSources implements IDefaultValueProvider {
 
     private String variable(String option) {
         return environment
+                .get()
                 .getOrDefault(PREFIX + option.substring(2).replace('-', '_').toUpperCase(Locale.ROOT), "")
                 .strip();
     }
 
     /** One file can serve several commands, so a name is refused only if none of them has it. */
     private static Map<String, String> read(Path file, CommandLine command) {
-        Map<String, String> values = new HashMap<>();
-        @SuppressWarnings("serial")
-        var parser = new Properties() {
-            @Override
-            public synchronized @Nullable Object put(Object key, Object value) {
-                String option = optionNamed(key.toString());
-                if (!exists(option, command.getCommandSpec().root())) {
-                    throw new IllegalArgumentException("no command has an option '" + key + "'");
-                }
-                String text = value.toString().strip().replaceFirst("^([\"'])(.*)\\1$", "$2");
-                if (text.isEmpty()) {
-                    throw new IllegalArgumentException("'" + key + "' has no value");
-                }
-                if (text.matches("(?s).*\\s#.*")) {
-                    throw new IllegalArgumentException("the comment after '" + key + "' needs a line of its own");
-                }
-                if (!text.equals(values.computeIfAbsent(option, _ -> text))) {
-                    throw new IllegalArgumentException("'" + key + "' is given twice, with different values");
-                }
-                return null;
-            }
-        };
         try {
-            parser.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
-            return values;
+            return ConfigFile.read(
+                    file, option -> exists(option, command.getCommandSpec().root()));
         } catch (CharacterCodingException e) {
             throw new ParameterException(command, file + " is not UTF-8 text; save it as UTF-8", e);
         } catch (IOException e) {
             throw new ParameterException(command, "Can't read the config file: " + Larkspur.describe(e), e);
         } catch (IllegalArgumentException e) {
-            throw new ParameterException(command, file + ": " + e.getMessage(), e);
+            throw new ParameterException(command, file + ", " + e.getMessage(), e);
         }
-    }
-
-    /** A name may be spelled as the flag or as the variable. */
-    private static String optionNamed(String key) {
-        return "--" + key.toLowerCase(Locale.ROOT).replaceAll("[_.]", "-").replaceFirst("^(--|larkspur-)", "");
     }
 
     private static boolean exists(String option, CommandSpec command) {

@@ -20,6 +20,10 @@ record Resizing(LocalCluster cluster, PrintWriter out) {
         if (count < copies) {
             throw new Failure("the cluster keeps %d copies of every order, so it needs %1$d nodes".formatted(copies));
         }
+        if (count != plan.members().size() && plan.nodeOptions().containsKey(UpCommand.SERVICE_NODES)) {
+            throw new Failure("the cluster has --service-nodes, and `up` can't tell which services should gain or lose"
+                    + " a node. Use `larkspur node --join --services` and `larkspur nodes drain`");
+        }
         if (count > 1 && plan.founders() == 1) {
             throw new Failure("a cluster that was created with one node can't grow. Use another --dir");
         }

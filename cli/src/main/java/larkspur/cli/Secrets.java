@@ -1,11 +1,11 @@
 package larkspur.cli;
 
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.stream.Collectors;
+import larkspur.load.ClusterOptions;
 
 /** A local cluster's keys. Other users can read a command line, so its processes read them from a file. */
 record Secrets(String storefrontKey, String operatorKey, String tokenKey, String clusterSecret) {
@@ -23,6 +23,11 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
         return dir.resolve("secrets.properties");
     }
 
+    /** There are several while one is being replaced. */
+    String firstOperatorKey() {
+        return ClusterOptions.firstOf(operatorKey);
+    }
+
     Map<String, String> variables() {
         return Map.of(
                 "LARKSPUR_STOREFRONT_KEY", storefrontKey,
@@ -31,7 +36,7 @@ record Secrets(String storefrontKey, String operatorKey, String tokenKey, String
                 "LARKSPUR_CLUSTER_SECRET", clusterSecret);
     }
 
-    void write(Path dir) throws IOException {
+    void write(Path dir) {
         ClusterFile.writePrivately(
                 file(dir),
                 variables().entrySet().stream()

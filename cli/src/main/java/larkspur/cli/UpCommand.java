@@ -15,12 +15,14 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.node.ClusterSettings;
+import larkspur.node.NodeCommand;
 import larkspur.pages.Pages;
 import larkspur.platform.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
@@ -35,6 +37,7 @@ import picocli.CommandLine.Spec;
 final class UpCommand implements Callable<Integer> {
     private static final int DEFAULT_NODES = 3;
     private static final int DEFAULT_PORT = 8080;
+    static final String SERVICE_NODES = "--service-nodes";
     private static final String DRILL = "--drill-poison-customer";
     /** What `up`, its processes and `load` write into the cluster's folder. */
     private static final String OWN_NAMES = "data|logs|pids|histories|up\\.lock|cluster\\.json|secrets\\.properties";
@@ -57,6 +60,12 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--shards", paramLabel = "N", description = "Default: " + ClusterSettings.DEFAULT_SHARDS + ".")
     private @Nullable Integer shards;
 
+    @Option(
+            names = SERVICE_NODES,
+            paramLabel = "SERVICE=N+N+N",
+            description = "For a new cluster: confine services to these nodes, as in payment=3+4+5,stock=6+7+8.")
+    private @Nullable String serviceNodes;
+
     @Option(names = "--tls", description = "For a new cluster: speak TLS throughout, with a CA of its own in D/tls.")
     private boolean tls;
 
@@ -65,6 +74,9 @@ final class UpCommand implements Callable<Integer> {
 
     @Option(names = "--retry-budget", paramLabel = "TIME", description = "Until an order is stuck. Default: 15m.")
     private @Nullable String retryBudget;
+
+    @Option(names = "--call-timeout", paramLabel = "TIME", description = "Of a call to a provider. Default: 10s.")
+    private @Nullable String callTimeout;
 
     @Option(
             names = "--key-window",
@@ -132,6 +144,7 @@ final class UpCommand implements Callable<Integer> {
                 started.addAll(new Resizing(cluster, out).to(nodes));
             }
             report(cluster, started, out);
+            reportUnused(out);
             offer(cluster, out);
             stored.map(ClusterFile::settings).ifPresent(before -> reportStale(before, cluster, started, out));
         }
@@ -170,6 +183,11 @@ final class UpCommand implements Callable<Integer> {
             throw new Failure("the data in %s is divided into %d shards, which can't be changed. Use another --dir"
                     .formatted(dir, before.shards()));
         }
+        String confined = before.nodeOptions().get(SERVICE_NODES);
+        if (serviceNodes != null && !serviceNodes.equals(confined)) {
+            throw new Failure("the cluster in %s was made with %s, which can't be changed. Use another --dir"
+                    .formatted(dir, confined == null ? "no " + SERVICE_NODES : SERVICE_NODES + " " + confined));
+        }
         if (port != null && port != before.port() && !Running.in(dir).isEmpty()) {
             throw new Failure("the cluster in %s is running on port %d. To move it, run `larkspur down` first"
                     .formatted(dir, before.port()));
@@ -196,6 +214,8 @@ final class UpCommand implements Callable<Integer> {
         if (archive != null && archive.toString().matches("\\w+:/.*")) {
             throw new IllegalArgumentException("--archive must be a folder here. Only `larkspur node` takes a bucket");
         }
+        options.compute(SERVICE_NODES, (_, old) -> serviceNodes == null ? old : serviceNodes);
+        options.compute("--call-timeout", (_, old) -> callTimeout == null ? old : callTimeout);
         options.compute("--key-window", (_, old) -> keyWindow == null ? old : keyWindow);
         options.compute("--repair-after", (_, old) -> repairAfter == null ? old : repairAfter);
         options.compute(
@@ -226,6 +246,19 @@ final class UpCommand implements Callable<Integer> {
         table.print(out);
         out.println("Orders are accepted. The keys are in " + ClusterFile.in(dir));
         cluster.ca().ifPresent(ca -> out.println("Have curl and your browser trust " + ca));
+    }
+
+    /** They can't be refused, since a file or a shell may serve a hand-started node or an operator's command too. */
+    private void reportUnused(PrintWriter out) {
+        var sources = (OptionSources) spec.defaultValueProvider();
+        String unused = CommandSpec.forAnnotatedObject(new NodeCommand()).options().stream()
+                .filter(option -> spec.findOption(option.longestName()) == null && sources.has(option))
+                .map(OptionSpec::longestName)
+                .collect(Collectors.joining(", "));
+        if (!unused.isEmpty()) {
+            out.println("Not used, since `up` chooses them itself: " + unused
+                    + ". They were set by variables or a config file.");
+        }
     }
 
     /** Orders are accepted without the demo shop, so its failure is not the command's. */

@@ -2,9 +2,12 @@ package larkspur.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine.ParameterException;
 
 /** How flags, variables and a file become a node's settings. Nothing is started. */
@@ -93,6 +97,7 @@ class NodeOptionsTest {
                 FILE.replaceAll("=(.*)", "=\"$1\""),
                 FILE.replace("data-dir", "LARKSPUR_DATA_DIR").replace("payment-url", "--payment-url"),
                 FILE.replace("http://", ""),
+                FILE.replace(":", "\\:").replace(",", ",\\\n    "),
                 FILE + "backlog-limit=5,000,000\n",
                 FILE + "id=1\ndir=./elsewhere\n");
     }
@@ -109,6 +114,15 @@ class NodeOptionsTest {
             shards=                            | 'shards' has no value
             id=2                               | 'id' is given twice
             listen=0.0.0.0 # everywhere        | the comment after 'listen'
+            zone=east ; the old hall           | the comment after 'zone'
+            tls-dir=D:\\larkspur\\node0        | line 9: a single backslash
+            tls-dir=C:\\users\\ann             | line 9: a single backslash
+            token-key=ab\\cd                   | line 9: a single backslash
+            tls-dir=~/larkspur                 | '~' does not exist
+            tls-dir=$HOME/larkspur             | '$HOME' does not exist
+            tls-dir=/home/${USER}/tls          | '/home/${USER}' does not exist
+            tls-dir=“tls”                      | quotes
+            tls-dir=C:/tls                     | drive letters
             retry-budget=soon                  | 'soon' is not a duration
             retry-budget=0s                    | --retry-budget must be more than zero
             listen=0.0.0.0                     | --tls-dir, which `larkspur certs` makes, or --allow-plaintext
@@ -151,6 +165,91 @@ class NodeOptionsTest {
                 .containsExactly("old", "new");
         assertThatThrownBy(() -> settings(FILE, Map.of("LARKSPUR_OPERATOR_KEY", "a long phrase")))
                 .hasMessageContaining("--operator-key must be visible ASCII");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\"old\",new", "\"old\",\"new\"", "'old', 'new'", "\"old,new\"", "old\r,new", "old,\\\n new"})
+    void aKeyThatIsAddedToTheFileLeavesTheOldOneValid(String keys) throws IOException {
+        assertThat(settings(FILE.replace("operator-secret", keys), Map.of())
+                        .cluster()
+                        .keys()
+                        .operator())
+                .containsExactly("old", "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[old,hush]",
+                "old;hush",
+                "hush\"",
+                "old\n,hush",
+                "old,\nhush",
+                "old,\nhush==",
+                "old\nhush1 hush2"
+            })
+    void keysThatCantBeToldApartAreRefusedAndNotShown(String keys) {
+        assertThatThrownBy(() -> settings(FILE.replace("operator-secret", keys), Map.of()))
+                .isInstanceOf(ParameterException.class)
+                .message()
+                .containsAnyOf("--operator-key must be written as", "line 8")
+                .doesNotContain("hush");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--operator-key old, hush",
+                "--operator-kye=hush",
+                "--operator-kye hush",
+                "--id --cluster-secret=hush",
+                "--payment-url=http://me:hush%@pay"
+            })
+    void aMistakeAmongTheFlagsShowsNoSecret(String flags) {
+        var said = new StringWriter();
+
+        int exitCode = Larkspur.commandLine(Map.of())
+                .setErr(new PrintWriter(said))
+                .execute(("node --data-dir=data --cluster-secret=any " + flags).split(" ", -1));
+
+        assertThat(exitCode).isEqualTo(2);
+        assertThat(said.toString()).hasLineCount(1).doesNotContain("hush");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"data\\", "data \\"})
+    void aBackslashAtTheEndOfAPathSwallowsNoOption(String path) {
+        assertThatThrownBy(() -> settings(FILE.replace("/var/lib/larkspur", path + "\nshards=4"), Map.of()))
+                .hasMessageContaining("line 2: a single backslash");
+    }
+
+    @Test
+    void aFolderWithAnOddNameIsTakenOnceItExists() throws IOException {
+        Path odd = Files.createDirectory(dir.resolve("$HOME")).resolve("data");
+
+        assertThat(settings(FILE, Map.of(), "--data-dir=" + odd).dataDir()).isEqualTo(odd);
+    }
+
+    @Test
+    void aUrlThatWasSetForStatusIsNotTakenForTheNodesOwn() throws IOException {
+        Map<String, String> shell = Map.of("LARKSPUR_URL", "http://a:8080");
+        String joiner = FILE + "join=http://b:8080\nurl=http://d:8080\n";
+
+        assertThatThrownBy(() -> settings(joiner, shell)).hasMessageContaining("LARKSPUR_URL and the config file");
+        assertThat(settings(joiner, shell, "--url=http://d:8080")).isEqualTo(settings(FILE, shell));
+    }
+
+    @Test
+    void aCountOfNodesAndAListOfThemEachReachOnlyTheirCommands() throws IOException {
+        Path file = Files.writeString(dir.resolve("shared.properties"), FILE);
+
+        for (String command : List.of("up --dir=D", "chaos")) {
+            assertThatCode(() -> Larkspur.commandLine(Map.of("LARKSPUR_CONFIG", file.toString()))
+                            .parseArgs(command.split(" ", -1)))
+                    .doesNotThrowAnyException();
+        }
+        assertThat(settings(FILE, Map.of("LARKSPUR_NODES", "5"))).isEqualTo(settings(FILE, Map.of()));
     }
 
     @Test

@@ -61,6 +61,10 @@ final class TestCluster implements AutoCloseable {
         return file().path("nodes").path(id);
     }
 
+    List<String> command(int node) {
+        return node(node).path("command").valueStream().map(JsonNode::asString).toList();
+    }
+
     URI url(int node) {
         return URI.create(node(node).path("url").asString());
     }
@@ -87,9 +91,14 @@ final class TestCluster implements AutoCloseable {
 
     /** Runs a node's {@code command}, from another directory and with an empty environment. */
     Process startByHand(int node) throws IOException {
-        var command = new ProcessBuilder(
-                node(node).path("command").valueStream().map(JsonNode::asString).toList());
+        return startByHand(node, Map.of());
+    }
+
+    /** With only these variables. */
+    Process startByHand(int node, Map<String, String> variables) throws IOException {
+        var command = new ProcessBuilder(command(node));
         command.environment().clear();
+        command.environment().putAll(variables);
         return command.directory(dir.getRoot().toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(

@@ -77,9 +77,13 @@ public sealed class ClusterOptions permits SaleOptions {
         return Objects.requireNonNullElse(dir, Path.of(""));
     }
 
+    /** A file shared with nodes lists several keys while one is being replaced. */
+    public static String firstOf(String keys) {
+        return keys.split(",", 2)[0].strip();
+    }
+
     String key(@Nullable String flag, String field, String variable) {
-        // A file shared with nodes lists several while one is being replaced.
-        String key = setting(flag, field, variable).split(",", 2)[0].strip();
+        String key = firstOf(setting(flag, field, variable));
         if (!key.matches("[!-~]+")) {
             throw refusal("The " + field.replace('_', ' ') + " holds a space or a character that no key has");
         }

@@ -24,6 +24,7 @@ import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
 import larkspur.saga.transactions.Drill;
 import larkspur.saga.transactions.Surroundings;
+import larkspur.transport.Halt;
 import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
@@ -180,7 +181,7 @@ final class NodeProcess {
 
     private static void halt(String reason, int exitCode) {
         LOG.error("Stopping: {}", reason);
-        Runtime.getRuntime().halt(exitCode);
+        Halt.with(exitCode);
     }
 
     private static void stop(NettyLoop loop, Running running) {
@@ -193,6 +194,6 @@ final class NodeProcess {
             Thread.currentThread().interrupt();
         }
         // An ordinary exit would run native libraries' destructors under the threads that still use them.
-        Runtime.getRuntime().halt(0);
+        Halt.with(0);
     }
 }

@@ -141,7 +141,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
         try {
             LOG.error("Halting on an internal error", bug);
         } finally {
-            Runtime.getRuntime().halt(EXIT_INTERNAL_ERROR);
+            Halt.with(EXIT_INTERNAL_ERROR);
         }
     }
 
