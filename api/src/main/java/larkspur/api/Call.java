@@ -3,6 +3,7 @@ package larkspur.api;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import larkspur.platform.MemoryBudget;
 import larkspur.transport.BodyBytes;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
@@ -26,6 +27,7 @@ final class Call {
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
     private boolean abandoned;
+    private Runnable onAnswered = () -> {};
 
     Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
         this.exchange = exchange;
@@ -74,6 +76,15 @@ final class Call {
                 + 3 * (request.path().length() + request.query().length() + request.body().length);
     }
 
+    /** Holds memory for as long as the request is unanswered, or returns false. */
+    boolean tryHold(MemoryBudget budget, String holder, int bytes) {
+        boolean held = budget.tryHold(holder, bytes);
+        if (held) {
+            onAnswered = () -> budget.release(holder, bytes);
+        }
+        return held;
+    }
+
     Query query() {
         return query;
     }
@@ -113,11 +124,13 @@ final class Call {
 
     void respond(HttpResponse response) {
         metrics.record(metricName, response.status(), startNanos);
+        onAnswered.run();
         exchange.respond(response);
     }
 
     void respond(int status, Headers headers, BodyBytes body) {
         metrics.record(metricName, status, startNanos);
+        onAnswered.run();
         exchange.respond(status, headers, body);
     }
 

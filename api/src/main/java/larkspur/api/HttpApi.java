@@ -12,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.random.RandomGenerator;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Verb;
 import larkspur.platform.Loop;
+import larkspur.platform.MemoryBudget;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
@@ -32,6 +34,12 @@ public final class HttpApi implements HttpHandler {
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpApi.class);
 
+    /** An allowance for a page of a hundred dead letters, jobs or nodes, and the answers from which it is being gathered. */
+    private static final int GATHERED_BYTES = 256 << 10;
+    /** The same for an action on one order, which keeps nothing of what it asks the other shards. */
+    private static final int ASKING_BYTES = 16 << 10;
+
+    private final MemoryBudget budget;
     private final InstantSource clock;
     private Guard guard;
     private final RandomGenerator random;
@@ -49,6 +57,7 @@ public final class HttpApi implements HttpHandler {
             PrometheusMeterRegistry registry) {
         this.clock = clock;
         this.guard = new Guard(keys, clock);
+        this.budget = cluster.budget();
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
         this.lateWrites = new LateWrites(loop, cluster);
@@ -116,7 +125,8 @@ public final class HttpApi implements HttpHandler {
             Route route = call.find(router);
             guard.check(call, route.access());
             call.readQuery(route);
-            Runnable prepared = route.endpoint().prepare(call);
+            Runnable endpoint = route.endpoint().prepare(call);
+            Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
             work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
         } catch (Problem problem) {
             work = () -> call.fail(problem);
@@ -132,6 +142,16 @@ public final class HttpApi implements HttpHandler {
     public HttpResponse refuse(int status, String cause) {
         metrics.record(RequestMetrics.UNROUTED, status, metrics.nowNanos());
         return Problem.unreadable(status, cause).toResponse(random);
+    }
+
+    /** Each route has a share of its own, so that a flood of lists can't keep a job from being stopped. */
+    private void runWithinBudget(Call call, Route route, Runnable work) {
+        int bytes = call.weightBytes() + (route.customerIndex() < 0 ? GATHERED_BYTES : ASKING_BYTES);
+        if (call.tryHold(budget, route.name(), bytes)) {
+            work.run();
+        } else {
+            call.shed(Duration.ZERO);
+        }
     }
 
     List<Route> routes() {

@@ -22,11 +22,15 @@ final class RequestMetrics {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    private static final Duration LONGEST_SHARING = Duration.ofMillis(250);
+
     private final Loop loop;
     private final PrometheusMeterRegistry registry;
     private final Map<String, RouteTimers> routes = new HashMap<>();
     private final RecentLatency accepts = new RecentLatency();
     private final RecentLatency reads = new RecentLatency();
+    private @Nullable HttpResponse lastScrape;
+    private long scrapeSharedUntilNanos;
 
     RequestMetrics(Loop loop, PrometheusMeterRegistry registry) {
         this.loop = loop;
@@ -51,11 +55,17 @@ final class RequestMetrics {
         report.setAcceptLatency(accepts.encode(nowNanos())).setReadLatency(reads.encode(nowNanos()));
     }
 
+    /** It needs no key. So callers who come together share one text, and a flood of them gets a tenth of the loop at most. */
     HttpResponse scrape() {
-        return HttpResponse.of(
-                200,
-                "text/plain; version=0.0.4; charset=utf-8",
-                registry.scrape().getBytes(UTF_8));
+        long startNanos = nowNanos();
+        if (lastScrape == null || startNanos - scrapeSharedUntilNanos >= 0) {
+            lastScrape = HttpResponse.of(
+                    200,
+                    "text/plain; version=0.0.4; charset=utf-8",
+                    registry.scrape().getBytes(UTF_8));
+            scrapeSharedUntilNanos = nowNanos() + Math.min(9 * (nowNanos() - startNanos), LONGEST_SHARING.toNanos());
+        }
+        return lastScrape;
     }
 
     private @Nullable RecentLatency recentLatency(String route, int status) {

@@ -3,12 +3,19 @@ package larkspur.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import larkspur.platform.Loop;
 import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Large orders pile up while their shard is slow to answer. */
 class BudgetTest {
@@ -40,6 +47,48 @@ class BudgetTest {
         assertThat(rig.statusesOf(requests)).containsOnly(503);
         assertThat(rig.cluster.asked.size()).isBetween(2000, 2300);
         assertThat(rig.cluster.budget().heldBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/dead-letters", "/v1/replays", "/v1/actions", "/v1/cluster"})
+    void anOperatorsPagesHaveAShareTooAndLeaveRoomToStopAJob(String page) {
+        List<HttpRequest> requests = new ArrayList<>(Collections.nCopies(3000, HttpRequest.get(page, Rig.OPERATOR)));
+        requests.add(HttpRequest.post("/v1/replays/replay_1/stop", Rig.OPERATOR, new byte[0]));
+        rig.cluster.latency = Duration.ofMillis(100);
+
+        assertThat(rig.statusesOf(requests)).containsOnly(200, 404, 503);
+        assertThat(rig.cluster.mostInFlight).isBetween(100, 600);
+        assertThat(rig.cluster.budget().heldBytes()).isZero();
+    }
+
+    @Test
+    void aFloodOfScrapesSharesOneText() {
+        AtomicLong nanos = new AtomicLong();
+        PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+        registry.gauge("slow", nanos, it -> (double) it.addAndGet(1_000_000));
+        RequestMetrics metrics = new RequestMetrics(new ClockOnly(nanos), registry);
+
+        HttpResponse first = metrics.scrape();
+        assertThat(metrics.scrape().body()).isSameAs(first.body());
+        nanos.addAndGet(Duration.ofSeconds(1).toNanos());
+        assertThat(metrics.scrape().text()).isNotEqualTo(first.text());
+    }
+
+    private record ClockOnly(AtomicLong nanos) implements Loop {
+        @Override
+        public long nanoTime() {
+            return nanos.get();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            throw new UnsupportedOperationException();
+        }
     }
 
     private static HttpRequest order(String customer) {

@@ -3,17 +3,15 @@ package larkspur.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import larkspur.transport.HttpClient;
+import java.util.function.Supplier;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
-import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.MapperFeature;
@@ -27,8 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class OrderClient implements AutoCloseable {
     private static final Duration LONGEST_POLL = Duration.ofSeconds(20);
-    /** A request leaves at once unless another just has. Then it waits for company, which saves the node packets. */
-    private static final Duration WRITE_GAP = Duration.ofMillis(1);
+    private static final Duration POLL_GAP = Duration.ofMillis(20);
 
     private static final Set<String> CONTENT_FAULTS = Set.of("invalid_request", "too_large", "key_reused");
 
@@ -38,16 +35,13 @@ public final class OrderClient implements AutoCloseable {
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
             .build();
 
-    private final NettyLoop loop;
     private final ApiRequests requests;
-    private final Router router;
-    private final Set<Answer> awaited = ConcurrentHashMap.newKeySet();
-    private volatile boolean closed;
+    private volatile Session session;
+    private boolean closed;
 
-    private OrderClient(NettyLoop loop, ApiRequests requests, Router router) {
-        this.loop = loop;
+    private OrderClient(ApiRequests requests, Session session) {
         this.requests = requests;
-        this.router = router;
+        this.session = session;
     }
 
     /** Takes the URLs of some nodes, of which one must be up. It learns the others from that one. */
@@ -58,18 +52,12 @@ public final class OrderClient implements AutoCloseable {
     /** Likewise, for {@code https} URLs of a cluster that has a CA of its own: {@code Trust.of(Path.of("ca.pem"))}. */
     public static OrderClient connect(List<URI> nodes, String storefrontKey, Trust trust) {
         ApiRequests requests = new ApiRequests(storefrontKey);
-        NettyLoop loop = new NettyLoop("larkspur-client", WRITE_GAP);
-        try {
-            return new OrderClient(loop, requests, Router.connect(loop, nodes, trust, requests));
-        } catch (RuntimeException e) {
-            loop.close();
-            throw e;
-        }
+        return new OrderClient(requests, new Session(loop -> Router.connect(loop, nodes, trust, requests)));
     }
 
     /** The key names this one purchase, as a basket's id does. Every call with it gets the same order. */
     public Placement place(String customer, String key, NewOrder order) {
-        Answer answer = call(customer, requests.place(customer, key, JSON.writeValueAsBytes(order)), Duration.ZERO);
+        Answer answer = call(customer, requests.place(customer, key, JSON.writeValueAsBytes(order)));
         Problem problem = answer.problem();
         if (problem != null && problem.refused() && !answer.earlierTryInDoubt) {
             return new Placement.Refused(problem.code(), problem.retryAfter());
@@ -87,28 +75,33 @@ public final class OrderClient implements AutoCloseable {
 
     /** Empty if the customer certainly has no such order. */
     public Optional<Order> read(String customer, String id) {
-        Answer answer = call(customer, requests.read(customer, id), Duration.ZERO);
+        Answer answer = call(customer, requests.read(customer, id));
         Problem problem = answer.problem();
         return problem != null && problem.code().equals("not_found") ? Optional.empty() : Optional.of(order(answer));
     }
 
     /** The cursor is null for the first page, and then the {@link Page#nextCursor} of the one before. */
     public Page list(String customer, int limit, @Nullable String cursor) {
-        Answer answer = call(customer, requests.list(customer, limit, cursor == null ? "" : cursor), Duration.ZERO);
+        Answer answer = call(customer, requests.list(customer, limit, cursor == null ? "" : cursor));
         return JSON.readValue(answer.success("Can't list the orders").body(), Page.class);
     }
 
     /** A later version as soon as there is one, or the order as it is when the time is up. */
     public Order awaitChange(Order order, Duration timeout) {
         long startNanos = System.nanoTime();
+        Supplier<Duration> left = () -> timeout.minusNanos(System.nanoTime() - startNanos);
+        // Each try waits only for what is left. The extra millisecond makes up for rounding.
+        Supplier<Duration> wait = () -> Collections.min(
+                List.of(LONGEST_POLL, left.get().isPositive() ? left.get().plusMillis(1) : Duration.ZERO));
         while (true) {
-            Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
-            boolean lastPoll = left.compareTo(LONGEST_POLL) <= 0;
-            Duration wait = lastPoll ? Duration.ofMillis(left.isNegative() ? 0 : left.toMillis()) : LONGEST_POLL;
-            Order now = order(call(order.customer(), requests.awaitChange(order, wait), wait));
-            if (now.version() > order.version() || lastPoll) {
+            Session current = session();
+            Order now = order(current.await(answer -> current.router.poll(
+                    order.customer(), wait, duration -> requests.awaitChange(order, duration), answer)));
+            if (now.version() > order.version() || !left.get().isPositive()) {
                 return now;
             }
+            // A node that is stopping ends every wait at once.
+            LockSupport.parkNanos(POLL_GAP.toNanos());
         }
     }
 
@@ -131,71 +124,32 @@ public final class OrderClient implements AutoCloseable {
         return seen;
     }
 
-    /** Calls that are under way end without a decision. */
+    /** Calls that are under way end without a decision, and so do later ones. */
     @Override
     public synchronized void close() {
-        if (!closed) {
-            closed = true;
-            router.close();
-            loop.close();
-            awaited.forEach(answer -> answer.giveUp("the client was closed"));
+        closed = true;
+        session.end("the client was closed");
+    }
+
+    /** The one in use. After an internal error it is a new one, which starts from the last one's map. */
+    Session session() {
+        Session current = session;
+        return current.hasEnded() ? renewSession() : current;
+    }
+
+    private synchronized Session renewSession() {
+        if (session.hasEnded() && !closed) {
+            session = new Session(session.router::on);
         }
+        return session;
     }
 
     private static Order order(Answer answer) {
         return JSON.readValue(answer.success("Can't read the order").body(), Order.class);
     }
 
-    private Answer call(String customer, HttpRequest request, Duration wait) {
-        Answer answer = new Answer();
-        awaited.add(answer);
-        try {
-            if (closed) {
-                throw new IllegalStateException("The client is closed");
-            }
-            // Whole seconds, since a connection keeps a queue for each distinct timeout.
-            loop.execute(() -> router.send(customer, request, Router.TIMEOUT.plusSeconds(wait.toSeconds()), answer));
-            answer.last.get();
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            answer.giveUp("the thread was interrupted");
-        } catch (ExecutionException e) {
-            throw new IllegalStateException(e);
-        } finally {
-            awaited.remove(answer);
-        }
-        return answer;
-    }
-
-    /** Carries a request's last try from the loop to the caller, so that none of the caller's code runs on the loop. */
-    private static final class Answer implements Consumer<Try> {
-        final CompletableFuture<Try> last = new CompletableFuture<>();
-        volatile boolean earlierTryInDoubt;
-
-        @Override
-        public void accept(Try ended) {
-            if (ended.last()) {
-                last.complete(ended);
-            } else if (!(ended.result() instanceof HttpClient.NotSent)) {
-                earlierTryInDoubt = true;
-            }
-        }
-
-        void giveUp(String cause) {
-            last.complete(new Try(0, "", 0, new HttpClient.InDoubt(cause), Problem.noAnswer(cause), true));
-        }
-
-        @Nullable
-        Problem problem() {
-            return last.join().problem();
-        }
-
-        HttpResponse success(String what) {
-            Problem problem = problem();
-            if (problem != null) {
-                throw new ClientException(what, problem);
-            }
-            return (HttpResponse) last.join().result();
-        }
+    private Answer call(String customer, HttpRequest request) {
+        Session current = session();
+        return current.await(answer -> current.router.send(customer, request, Router.TIMEOUT, answer));
     }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
@@ -84,12 +86,29 @@ public final class Router implements AutoCloseable {
      * @param timeout for each try
      */
     public void send(String customer, HttpRequest request, Duration timeout, Consumer<Try> listener) {
-        new Call(customer, request, timeout, listener).send(routes.choose(customer, ""));
+        new Call(customer, () -> new Sending(request, timeout), listener).send(routes.choose(customer, ""));
+    }
+
+    /** Likewise, for a request that asks the node to wait. It is made anew for each try, with the wait of that moment. */
+    void poll(
+            String customer, Supplier<Duration> wait, Function<Duration, HttpRequest> request, Consumer<Try> listener) {
+        Supplier<Sending> next = () -> {
+            Duration now = wait.get();
+            // Whole seconds, since a connection keeps a queue for each distinct timeout.
+            return new Sending(request.apply(now), TIMEOUT.plusSeconds(now.toSeconds()));
+        };
+        new Call(customer, next, listener).send(routes.choose(customer, ""));
+    }
+
+    /** A router on another loop, which has this one's map and nothing else of it. */
+    Router on(NettyLoop other) {
+        return new Router(other, routes.on(other));
     }
 
     /** Likewise, but the first try goes to this node unless it is down. */
     public void sendThrough(String node, String customer, HttpRequest request, Consumer<Try> listener) {
-        new Call(customer, request, TIMEOUT, listener).send(routes.usable(node) ? node : routes.choose(customer, ""));
+        new Call(customer, () -> new Sending(request, TIMEOUT), listener)
+                .send(routes.usable(node) ? node : routes.choose(customer, ""));
     }
 
     /** Fails the tries that are under way. Call it from any thread, before closing the loop. */
@@ -101,33 +120,34 @@ public final class Router implements AutoCloseable {
         });
     }
 
+    private record Sending(HttpRequest request, Duration timeout) {}
+
     private final class Call {
         private final String customer;
-        private final HttpRequest request;
-        private final Duration timeout;
+        private final Supplier<Sending> next;
         private final Consumer<Try> listener;
         private int resends;
         private int detours;
         private int renewals;
         private long giveUpNanos;
 
-        Call(String customer, HttpRequest request, Duration timeout, Consumer<Try> listener) {
+        Call(String customer, Supplier<Sending> next, Consumer<Try> listener) {
             this.customer = customer;
-            this.request = request;
-            this.timeout = timeout;
+            this.next = next;
             this.listener = listener;
         }
 
         void send(String node) {
             long sentNanos = loop.nanoTime();
             int shard = routes.topology().shardOf(customer);
-            routes.server(node).send(tokens.addTo(request, shard), timeout, result -> {
+            Sending sending = next.get();
+            routes.server(node).send(tokens.addTo(sending.request, shard), sending.timeout, result -> {
                 if (tokens.renewFrom(result, shard) && renewals++ < MOST_RENEWALS) {
                     send(node);
                     return;
                 }
                 if (result instanceof HttpClient.NotSent
-                        && loop.nanoTime() - sentNanos < timeout.toNanos()
+                        && loop.nanoTime() - sentNanos < sending.timeout.toNanos()
                         && detour(node)) {
                     return;
                 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import larkspur.transport.HttpRequest;
@@ -19,6 +20,9 @@ final class Routes {
     private static final Duration REFRESH_AFTER_ERROR = Duration.ofMillis(300);
     private static final Duration MAP_TIMEOUT = Duration.ofSeconds(2);
 
+    /** A node that has missed some news gives an older map once. A cluster that was restored gives nothing else. */
+    private static final int OLDER_MAPS_IGNORED = 2;
+
     private final NettyLoop loop;
     private final Trust trust;
     private final List<String> seeds;
@@ -28,6 +32,8 @@ final class Routes {
     private long refreshAtNanos;
     private boolean refreshing;
     private boolean hurried;
+    private boolean lastRefreshFailed;
+    private int olderMapsInARow;
     private boolean closed;
 
     Routes(NettyLoop loop, Trust trust, List<String> seeds, HttpRequest mapRequest, Topology topology) {
@@ -44,6 +50,10 @@ final class Routes {
     static Duration jittered(Duration mean) {
         return Duration.ofNanos(
                 (long) (mean.toNanos() * ThreadLocalRandom.current().nextDouble(0.5, 1.5)));
+    }
+
+    Routes on(NettyLoop other) {
+        return new Routes(other, trust, seeds, mapRequest, topology);
     }
 
     Topology topology() {
@@ -102,20 +112,31 @@ final class Routes {
         loop.schedule(TURN, this::turn);
     }
 
-    /** Asks a node that is in use, which needs no new connection. If all are down, it tries any that it has heard of. */
+    /** Asks a node that is in use, which needs no new connection. If all are down or one has failed, it tries any that it has heard of. */
     private void refresh() {
         refreshing = true;
         hurried = false;
         refreshAtNanos = loop.nanoTime() + jittered(REFRESH).toNanos();
         List<String> known = topology.nodes();
+        List<String> inUse = usableOf(known.stream().filter(servers::containsKey));
         String node = any(
-                usableOf(known.stream().filter(servers::containsKey)),
+                lastRefreshFailed ? List.of() : inUse,
                 Stream.concat(known.stream(), seeds.stream()).toList());
         server(node).send(mapRequest, MAP_TIMEOUT, answer -> {
             refreshing = false;
-            Topology.of(answer)
-                    .ifPresentOrElse(map -> topology = map.olderThan(topology) ? topology : map, this::refreshSoon);
+            Optional<Topology> map = Topology.of(answer);
+            lastRefreshFailed = map.isEmpty();
+            map.ifPresentOrElse(found -> consider(found, inUse.isEmpty()), this::refreshSoon);
         });
+    }
+
+    private void consider(Topology map, boolean allDown) {
+        if (map.olderThan(topology) && !allDown && olderMapsInARow++ < OLDER_MAPS_IGNORED) {
+            refreshSoon();
+        } else {
+            topology = map;
+            olderMapsInARow = 0;
+        }
     }
 
     private List<String> usableOf(Stream<String> nodes) {

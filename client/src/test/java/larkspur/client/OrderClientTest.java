@@ -11,6 +11,7 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
@@ -247,7 +249,61 @@ class OrderClientTest {
         client.close();
 
         assertThat(placing.join()).isInstanceOf(Placement.Undecided.class);
-        assertThatThrownBy(() -> place(FIRST)).hasMessage("The client is closed");
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+        assertThatThrownBy(() -> client.read(FIRST, "o1")).hasMessageContaining("the client was closed");
+    }
+
+    @Test
+    void anInternalErrorEndsTheOpenCallsAndNothingElse() {
+        cluster.answer = _ -> null;
+        CompletableFuture<Placement> placing =
+                CompletableFuture.supplyAsync(() -> place(FIRST), Thread::startVirtualThread);
+        await().atMost(LONG).until(() -> !cluster.seen.isEmpty());
+
+        client.session().loop.execute(() -> {
+            throw new IllegalStateException("a bug");
+        });
+
+        assertThat(((Placement.Undecided) placing.join()).lastProblem().detail())
+                .contains("a bug");
+        answer(order(202, 1, "pending"));
+        assertThat(place(FIRST)).isInstanceOf(Placement.Accepted.class);
+    }
+
+    @Test
+    void aWaitThatANodeEndsEarlyGoesOn() {
+        answer(order(202, 1, "pending"), order(200, 1, "pending"), order(200, 2, "confirmed"));
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+
+        assertThat(client.awaitFinal(placed, Duration.ofSeconds(20), _ -> {}).isFinal())
+                .isTrue();
+    }
+
+    @Test
+    void aResendWaitsOnlyForTheTimeThatIsLeft() {
+        answer(order(202, 1, "pending"), problem(503, "unavailable"), order(200, 2, "confirmed"));
+        client.awaitChange(((Placement.Accepted) place(FIRST)).order(), Duration.ofSeconds(19));
+
+        assertThat(cluster.seen.stream().skip(1))
+                .map(seen -> Long.valueOf(seen.request().query().replaceAll(".*wait=|ms", "")))
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .isSortedAccordingTo(Comparator.reverseOrder());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void takesTheOlderMapOfARestoredCluster(boolean elsewhere) {
+        try (OrderClient shop = OrderClient.connect(List.of(cluster.urls.get(0), cluster.urls.get(3)), "shop")) {
+            cluster.servers.stream().limit(elsewhere ? 3 : 0).forEach(HttpServer::close);
+            cluster.listedNodes = 4;
+            cluster.shards = List.of(List.of(3), List.of(3));
+            cluster.version = 0;
+
+            await().atMost(LONG)
+                    .until(() -> shop.place(FIRST, "key", TEAPOT) instanceof Placement.Accepted
+                            && cluster.nodesSeen().getLast() == 3);
+        }
     }
 
     private Placement place(String customer) {

@@ -36,6 +36,7 @@ final class StubCluster implements AutoCloseable {
 
     final AtomicInteger mapsAsked = new AtomicInteger();
     volatile int listedNodes = 3;
+    volatile int version = 14;
     volatile List<List<Integer>> shards = List.of(List.of(0, 1, 2), List.of(1, 2, 0));
     /** This node answers nothing, as if it had lost power. */
     volatile int silent = -1;
@@ -102,6 +103,8 @@ final class StubCluster implements AutoCloseable {
         return json(
                 200,
                 Map.of(
+                        "version",
+                        version,
                         "nodes",
                         urls.stream()
                                 .limit(listedNodes)

@@ -31,6 +31,11 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
         return reply.getSerializedSize();
     }
 
+    /** When time alone may change a reply that is held back. Its request is then answered anew. */
+    default long nanosUntilChange(R reply) {
+        return Long.MAX_VALUE;
+    }
+
     Parser<Q> requests();
 
     Parser<R> replies();

@@ -227,6 +227,40 @@ class SagaTest {
         assertThat(answers).containsExactly(UInt64Value.of(1));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aWaitingRequestWakesThoughALinkDroppedItOrItsReply(boolean reply) {
+        start(1);
+        assertThat(ask(sink, "taken")).isZero();
+        simulation.runFor(Duration.ofSeconds(1));
+        List<Object> answers = new ArrayList<>();
+        SINK_NODES.forEach(node -> simulation.network().cut(reply ? node : CLIENT, reply ? CLIENT : node));
+        client.get(sink).ask(0, StringValue.of("ten taken"), Duration.ofSeconds(60), answers::add, answers::add);
+        emitFor(10);
+        simulation.runFor(Duration.ofMillis(400));
+        simulation.network().heal();
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(answers).containsExactly(UInt64Value.of(10));
+    }
+
+    @Test
+    void aNodeThatIsAboutToStopDoesNotWaitLongForAShardWithoutALeader() {
+        start(1);
+        cluster.kill(3);
+        cluster.kill(4);
+        cluster.kill(5);
+        // It answers, but waits for the third at its start gate.
+        cluster.start(3);
+        simulation.runFor(Duration.ofSeconds(5));
+        List<Object> answers = new ArrayList<>();
+        client.get(sink).ask(0, StringValue.of("taken"), Duration.ofSeconds(60), answers::add, answers::add);
+        client.get(sink).stopWaiting();
+        simulation.runFor(Duration.ofSeconds(4));
+
+        assertThat(answers).containsExactly(Requests.Failure.UNAVAILABLE);
+    }
+
     @Test
     void aNodeThatIsAboutToStopAnswersItsWaitingRequests() {
         start(1);

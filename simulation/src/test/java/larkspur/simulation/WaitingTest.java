@@ -7,9 +7,11 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import larkspur.load.Requests;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Buckets;
+import larkspur.transport.HttpRequest;
 import org.junit.jupiter.api.Test;
 
 /** What a waiting order says when nodes fail under it. */
@@ -30,6 +32,44 @@ class WaitingTest {
             payment.forEach(shop.world.fleet::startIfDead);
             shop.awaitNodes();
         });
+    }
+
+    @Test
+    void aWaitingReadWakesWhenItsOrderBecomesDelayed() {
+        List<Integer> payment = List.of(3, 4, 5);
+        List<Integer> others = List.of(0, 1, 2);
+        Shop.run(6, Map.of("intake", others, "payment", payment, "stock", others, "shipping", others), shop -> {
+            payment.forEach(shop.world.fleet.cluster()::kill);
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+
+            assertThat(nextVersion(shop, order, Duration.ofSeconds(12))).contains("delayed");
+            payment.forEach(shop.world.fleet::startIfDead);
+            shop.awaitNodes();
+        });
+    }
+
+    @Test
+    void aWaitingReadWakesWhenItsOrdersHoldExpires() {
+        Shop.run(shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            shop.fail("refuse reserve");
+            SeenOrder placed = shop.place(1).getFirst().getOrders(0);
+            shop.idle(15);
+            SeenOrder stuck = shop.read(placed);
+            assertThat(stuck.getHold()).isEqualTo("held");
+
+            assertThat(nextVersion(shop, stuck, Duration.ofSeconds(18))).contains("\"hold\":\"unknown\"");
+            shop.heal();
+        });
+    }
+
+    private static String nextVersion(Shop shop, SeenOrder order, Duration atMost) {
+        String target = "/v1/customers/%s/orders/%s?after_version=%d&wait=60s"
+                .formatted(order.getCustomer(), order.getId(), order.getVersion());
+        return new HeldRequest(shop.world, 0, HttpRequest.get(target, Requests.bearer(Fleet.STOREFRONT_KEY)))
+                .arrive()
+                .awaitResponse(atMost)
+                .text();
     }
 
     /** Each node leads the shard of its own number. The budget is 5 s. */

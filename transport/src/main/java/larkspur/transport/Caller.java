@@ -36,6 +36,7 @@ final class Caller extends ByteToMessageDecoder {
     private boolean lacksTls;
     private long heldBytes;
     private long heldUnsentBytes;
+    private long heldUndecodedBytes;
     private long activeSecond;
     private long progressSecond;
     private long sentBytesAtProgress;
@@ -125,6 +126,13 @@ final class Caller extends ByteToMessageDecoder {
             heldBytes += bytes;
             server.hold(bytes);
         }
+    }
+
+    /** Sets how much the protocol holds of input that is not yet a whole head or frame. */
+    void holdUndecoded(long bytes) {
+        long change = bytes - heldUndecodedBytes;
+        heldUndecodedBytes = bytes;
+        hold(change);
     }
 
     void enforceTimeLimits() {

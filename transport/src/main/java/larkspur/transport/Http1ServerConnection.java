@@ -204,6 +204,11 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
     /** Notes when a request begins, which the decoder only tells once its head is complete. */
     private final class Decoder extends HttpRequestDecoder {
+        /** What the objects of one field take, however short it is. */
+        private static final int FIELD_BYTES = 128;
+
+        private long headBytes;
+
         Decoder() {
             super(new HttpDecoderConfig()
                     .setMaxInitialLineLength(Http2Endpoint.MAX_HEAD_BYTES)
@@ -219,7 +224,18 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             if (firstByteSecond == NEVER && in.isReadable() && in.getByte(in.readerIndex()) > ' ') {
                 firstByteSecond = caller.server.seconds();
             }
+            int start = in.readerIndex();
             super.decode(ctx, in, out);
+            headBytes = out.isEmpty() ? headBytes + weigh(in, start, in.readerIndex()) : 0;
+            caller.holdUndecoded(out.isEmpty() ? headBytes + in.readableBytes() : 0);
+        }
+
+        private static long weigh(ByteBuf in, int start, int end) {
+            long bytes = 0;
+            for (int index = start; index < end; index++) {
+                bytes += in.getByte(index) == '\n' ? FIELD_BYTES : 1;
+            }
+            return bytes;
         }
     }
 

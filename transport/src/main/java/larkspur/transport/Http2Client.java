@@ -159,7 +159,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     void finish(Call call, Result result) {
         call.timed.remove();
         answers.release(call);
-        NettyLoop.guard(() -> call.callback.accept(result));
+        loop.guard(() -> call.callback.accept(result));
     }
 
     void failWaiting(NotSent failure) {

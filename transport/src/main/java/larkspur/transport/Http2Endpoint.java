@@ -47,7 +47,7 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     int lastStreamId;
 
     private final boolean server;
-    private final Http2Reader reader;
+    final Http2Reader reader;
     private boolean goodbyeSent;
     private int bytesToGiveBack;
 

@@ -36,6 +36,9 @@ final class Http2Reader {
     /** A head goes on in further frames, and Netty's reader must see whatever comes next. */
     private boolean continuing;
 
+    private int continuedBytes;
+    private int leftBytes;
+
     Http2Reader(boolean server, Http2FrameListener listener) {
         this.server = server;
         this.listener = listener;
@@ -50,10 +53,17 @@ final class Http2Reader {
                 throw connectionError(FRAME_SIZE_ERROR, "A frame is too large");
             }
             if (in.readableBytes() < FRAME_HEADER_LENGTH + length) {
-                return;
+                break;
             }
             readFrame(ctx, in, length);
+            continuedBytes = continuing ? continuedBytes + length : 0;
         }
+        leftBytes = in.readableBytes();
+    }
+
+    /** The part of a frame, and the frames of a head, that wait for the rest. */
+    int unfinishedBytes() {
+        return continuedBytes + leftBytes;
     }
 
     /** Frees a head that is half read. */

@@ -189,6 +189,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     @Override
     void onInputRead() {
         trackNewest();
+        caller.holdUndecoded(reader.unfinishedBytes());
     }
 
     private void trackNewest() {

@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.Ticker;
@@ -42,6 +43,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final EventLoop thread;
     private final Ticker ticker;
     private final boolean polls;
+    private final Consumer<Throwable> onBug;
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
     private long lagNanos;
@@ -53,15 +55,21 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
     /** Holds writes until the period has passed since the last flush, to share packets as a proxy would. */
     public NettyLoop(String threadName, Duration tickPeriod) {
-        this(threadName, () -> tickPeriod, false);
+        this(threadName, tickPeriod, NettyLoop::halt);
+    }
+
+    /** For a library, which must not end its caller's process. What is thrown on the loop goes to {@code onBug}, on the loop. */
+    public NettyLoop(String threadName, Duration tickPeriod, Consumer<Throwable> onBug) {
+        this(threadName, () -> tickPeriod, false, onBug);
     }
 
     /** A node's loop, whose input has no effect before the next tick, so that it may poll its busy sockets. */
     public NettyLoop(String threadName, Pace pace) {
-        this(threadName, pace, true);
+        this(threadName, pace, true, NettyLoop::halt);
     }
 
-    private NettyLoop(String threadName, Supplier<Duration> tickPeriod, boolean polls) {
+    private NettyLoop(String threadName, Supplier<Duration> tickPeriod, boolean polls, Consumer<Throwable> onBug) {
+        this.onBug = onBug;
         this.polls = polls;
         group = new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName), NioIoHandler.newFactory());
         thread = group.next();
@@ -129,11 +137,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
     }
 
     /** Runs the application's code, whose exceptions Netty would log and swallow. */
-    static void guard(Runnable task) {
+    void guard(Runnable task) {
         try {
             task.run();
         } catch (Throwable bug) {
-            halt(bug);
+            onBug.accept(bug);
         }
     }
 

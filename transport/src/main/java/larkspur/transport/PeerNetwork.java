@@ -201,7 +201,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
             warn("Dropping messages of topic " + topic + " from node " + from + ": nothing here listens to it");
             return;
         }
-        NettyLoop.guard(() -> {
+        loop.guard(() -> {
             try {
                 receiver.receive(from, message);
             } catch (InvalidProtocolBufferException e) {
@@ -211,11 +211,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     void failedToReach(int node) {
-        NettyLoop.guard(() -> unreachable.accept(node));
+        loop.guard(() -> unreachable.accept(node));
     }
 
     void foundDuplicate(int witness, Duplicate other) {
-        NettyLoop.guard(() -> duplicate.accept(
+        loop.guard(() -> duplicate.accept(
                 "Node %d hears another process as node %d, on %s, which started at %s and so later than this one"
                         .formatted(witness, self, other.getHost(), Instant.ofEpochMilli(other.getStartedMillis()))));
     }

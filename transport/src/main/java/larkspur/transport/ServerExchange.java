@@ -80,13 +80,13 @@ abstract class ServerExchange implements Exchange {
         setHeld(0);
         if (!abandoned) {
             request = toRequest();
-            NettyLoop.guard(() -> caller.server.handler.handle(this));
+            caller.server.loop.guard(() -> caller.server.handler.handle(this));
         }
     }
 
     final void refuse(Unreadable why) {
         setHeld(0);
-        NettyLoop.guard(() -> respond(caller.server.handler.refuse(why.status(), why.cause())));
+        caller.server.loop.guard(() -> respond(caller.server.handler.refuse(why.status(), why.cause())));
     }
 
     final void abandon() {

@@ -89,7 +89,7 @@ final class Sockets {
                 .connect(resolved);
         attempt.addListener(_ -> {
             if (attempt.isSuccess()) {
-                NettyLoop.guard(() -> connected.accept(attempt.channel()));
+                loop.guard(() -> connected.accept(attempt.channel()));
             } else {
                 // If no socket could be made, Netty says so on a thread of its own.
                 loop.execute(() -> failed.accept(String.valueOf(attempt.cause().getMessage())));

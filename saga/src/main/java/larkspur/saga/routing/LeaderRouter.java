@@ -25,6 +25,7 @@ public final class LeaderRouter {
     private final Stores stores;
     private final Placement placement;
     private final Receiver receiver;
+    private final LossCounts losses = new LossCounts();
     private final Map<GroupId, Leadership> hearsay = new HashMap<>();
     private final Set<GroupId> unanswered = new HashSet<>();
     private final Map<Integer, Long> silentSinceNanos = new HashMap<>();
@@ -58,7 +59,7 @@ public final class LeaderRouter {
             if (node != world.node()) {
                 unanswered.add(placement.groupOf(store));
                 silentSinceNanos.putIfAbsent(node, world.loop().nanoTime());
-                send(node, store, SagaMessage.newBuilder().setWhoLeads(true));
+                send(node, store, SagaMessage.newBuilder().setWhoLeads(true).setTally(losses.tallyFor(node)));
             }
         }
     }
@@ -78,6 +79,11 @@ public final class LeaderRouter {
         return placement.nodesOf(placement.groupOf(store));
     }
 
+    /** Changes soon after a store on that node is doubted, if a question or a response between the two nodes was lost. */
+    long lostWith(int node) {
+        return losses.lostWith(node);
+    }
+
     public void sendToReplicas(StoreId store, SagaMessage.Builder content) {
         placement.nodesOf(placement.groupOf(store)).forEach(node -> send(node, store, content));
     }
@@ -89,6 +95,9 @@ public final class LeaderRouter {
         if (node == world.node()) {
             world.loop().execute(() -> receiver.receive(node, store, message));
         } else {
+            if (message.hasQuestion() || message.hasResponse()) {
+                losses.countSent(node);
+            }
             world.network().send(node, Topic.SAGA, message);
         }
     }
@@ -109,15 +118,22 @@ public final class LeaderRouter {
             } else {
                 Leader.Builder leader =
                         Leader.newBuilder().setNode(known.node()).setTerm(known.term());
-                send(from, store, SagaMessage.newBuilder().setLeader(leader));
+                send(
+                        from,
+                        store,
+                        SagaMessage.newBuilder().setLeader(leader).setTally(losses.answer(from, message.getTally())));
             }
         } else if (message.hasLeader() || message.hasNoLeaderKnown()) {
             unanswered.remove(placement.groupOf(store));
             silentSinceNanos.remove(from);
             if (message.hasLeader()) {
+                losses.hear(from, message.getTally());
                 hear(placement.groupOf(store), message.getLeader());
             }
         } else {
+            if (message.hasQuestion() || message.hasResponse()) {
+                losses.countReceived(from);
+            }
             receiver.receive(from, store, message);
         }
     }

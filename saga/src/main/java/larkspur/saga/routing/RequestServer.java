@@ -29,6 +29,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
     /** Hears how a request ended, on this node or for another. */
     interface Requester<R> {
+        /** The same for each copy of a request. */
+        long id();
+
         /** Whether it is known that nobody waits for the reply. */
         boolean isGone();
 
@@ -53,6 +56,9 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     private final Function<StoreId, @Nullable ServiceStore> stores;
     private final Admission admission;
     private final Map<ServiceStore, ForwardedWrites> forwarded = new HashMap<>();
+    /** So that a request which is sent again, in case it was lost, doesn't wait twice. */
+    private final Map<Long, Visit> waitingById = new HashMap<>();
+
     private int waitingCount;
 
     public RequestServer(
@@ -76,6 +82,10 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         ServiceStore store = stores.apply(id);
         if (store == null) {
             requester.trouble(Trouble.NOT_LEADER);
+            return;
+        }
+        Visit earlier = waitNanos > 0 ? waitingById.get(requester.id()) : null;
+        if (earlier != null && earlier.store.isCurrent()) {
             return;
         }
         Backpressure backpressure = store.backpressureOn(service.weightOf(request));
@@ -137,6 +147,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 timer.cancel();
                 timer = null;
                 waitingCount--;
+                waitingById.remove(requester.id(), this);
                 release();
             }
             if (!store.isCurrent()) {
@@ -170,8 +181,10 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                 requester.trouble(Trouble.OVERLOADED);
             } else if (waitNanos > 0) {
                 waitingCount++;
+                waitingById.put(requester.id(), this);
                 timer = loop.schedule(
-                        Duration.ofNanos(waitNanos), store.watchers().watch(tx.awaited(), this)::fire);
+                        Duration.ofNanos(Math.min(waitNanos, service.nanosUntilChange(reply))),
+                        store.watchers().watch(tx.awaited(), this)::fire);
             } else {
                 // This waits for the whole of the tick's entry, which the transaction's effects are about to join.
                 store.whenConfirmed(() -> {

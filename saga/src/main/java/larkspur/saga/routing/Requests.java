@@ -44,6 +44,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** The same if only the leader is silent. Had it died, the others would have named another by now. */
     private static final Duration LINK_CUT = Duration.ofSeconds(2);
 
+    /** How often a route with waiting requests looks for lost messages. A lost one would leave its request asleep. */
+    private static final Duration LOSS_CHECK_PERIOD = Duration.ofMillis(500);
+
     private static final int MOST_HURRIED = 200_000;
 
     /** For those that a node has asked, and again for those that it serves. The bound is their own, so they crowd out no order. */
@@ -137,7 +140,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     public void stopWaiting() {
         stopping = true;
         for (Route route : List.copyOf(routes.values())) {
-            route.waiting.toList().forEach(Pending::sendAgain);
+            route.waiting.toList().forEach(Pending::stopWaiting);
         }
     }
 
@@ -208,6 +211,11 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         }
 
         @Override
+        public long id() {
+            return response.getId();
+        }
+
+        @Override
         public boolean isGone() {
             return false;
         }
@@ -241,6 +249,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         /** Until then a new request gets no patience of its own. */
         long cutOffUntilNanos = loop.nanoTime();
 
+        long lossCheckedNanos = loop.nanoTime();
+        long lostWithLeader;
         boolean inUse;
 
         Route(int shard) {
@@ -252,6 +262,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             if (!inUse) {
                 inUse = true;
                 leader = router.leadership(store);
+                lostWithLeader = router.lostWith(leader.node());
                 heardNanos = loop.nanoTime();
                 if (heardNanos - cutOffUntilNanos >= 0) {
                     inTouchNanos = heardNanos;
@@ -298,10 +309,28 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                 heardNanos = loop.nanoTime();
                 router.doubt(store);
             }
+            if (!now.equals(leader)) {
+                lostWithLeader = router.lostWith(now.node());
+            }
             leader = now;
             turnedAway.clear();
             again.forEach(Pending::sendAgain);
+            resendWaitsAfterALoss();
             inUse = !hurried.isEmpty() || !waiting.isEmpty();
+        }
+
+        private void resendWaitsAfterALoss() {
+            if (waiting.isEmpty()
+                    || leader.node() == world.node()
+                    || loop.nanoTime() - lossCheckedNanos < LOSS_CHECK_PERIOD.toNanos()) {
+                return;
+            }
+            lossCheckedNanos = loop.nanoTime();
+            router.doubt(store);
+            if (lostWithLeader != router.lostWith(leader.node())) {
+                lostWithLeader = router.lostWith(leader.node());
+                waiting.toList().forEach(Pending::sendAgain);
+            }
         }
     }
 
@@ -314,8 +343,8 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
         private final BooleanSupplier abandoned;
         private final Consumer<R> onReply;
         private final Consumer<Failure> onFailure;
-        private final Loop.@Nullable Timer deadline;
         private final boolean writes;
+        private Loop.@Nullable Timer deadline;
         /** A guess at the leader has term 0, which is not enough for a write. */
         private int latestTerm = 1;
 
@@ -337,7 +366,24 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
             this.waitUntilNanos = wait.isZero() ? 0 : askedNanos + wait.toNanos();
             this.onReply = onReply;
             this.onFailure = onFailure;
-            this.deadline = wait.isZero() ? null : loop.schedule(PATIENCE.plus(wait), () -> fail(Failure.UNAVAILABLE));
+            this.deadline = wait.isZero() ? null : failAfter(stopping ? PATIENCE : PATIENCE.plus(wait));
+        }
+
+        private Loop.Timer failAfter(Duration delay) {
+            return loop.schedule(delay, () -> fail(Failure.UNAVAILABLE));
+        }
+
+        void stopWaiting() {
+            if (deadline != null && !finished) {
+                deadline.cancel();
+                deadline = failAfter(PATIENCE);
+                sendAgain();
+            }
+        }
+
+        @Override
+        public long id() {
+            return id;
         }
 
         IntrusiveList<Pending> list() {

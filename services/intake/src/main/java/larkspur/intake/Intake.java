@@ -1,5 +1,7 @@
 package larkspur.intake;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.protobuf.Parser;
 import java.time.Duration;
 import java.util.List;
@@ -224,6 +226,11 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public int sizeOf(Reply reply) {
         return Storefront.sizeOf(reply);
+    }
+
+    @Override
+    public long nanosUntilChange(Reply reply) {
+        return reply.hasChangesInMillis() ? MILLISECONDS.toNanos(reply.getChangesInMillis()) : Long.MAX_VALUE;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package larkspur.intake.orders;
 
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import larkspur.events.Holds;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.Hold;
@@ -14,6 +16,18 @@ final class Overdue {
     private static final long LONGEST_SILENCE_MILLIS = 10_000;
 
     private Overdue() {}
+
+    /** The next moment at which {@link #note} may change the order. Nothing is written then, so nothing else would wake a reader. */
+    static OptionalLong millisUntilNext(StoredOrder order) {
+        OrderState state = order.state();
+        long now = order.tx().wallMillis();
+        return LongStream.of(
+                        state.hasHoldThatMayLapse() ? state.holdExpiresAt - now : 0,
+                        state.nextAttemptAt - now,
+                        state.isMoving() ? state.countedAt + LONGEST_SILENCE_MILLIS - now : 0)
+                .filter(millis -> millis > 0)
+                .min();
+    }
 
     static void note(StoredOrder order) {
         OrderState state = order.state();

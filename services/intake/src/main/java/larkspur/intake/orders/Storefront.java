@@ -91,10 +91,12 @@ public final class Storefront {
         }
         Order view = order.get()
                 .show(request.getOrder().getCustomer(), request.getOrder().getId());
+        Reply.Builder reply = Reply.newBuilder().setOrder(view);
         if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
             order.get().awaitChange();
+            Overdue.millisUntilNext(order.get()).ifPresent(reply::setChangesInMillis);
         }
-        return Reply.newBuilder().setOrder(view);
+        return reply;
     }
 
     /** Measuring an ordinary order exactly would cost a third of what finding it does. */

@@ -1,0 +1,51 @@
+package larkspur.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
+
+/** Carries a request's last try from the loop to the caller, so that none of the caller's code runs on the loop. */
+final class Answer implements Consumer<Try> {
+    private final CompletableFuture<Try> last = new CompletableFuture<>();
+    volatile boolean earlierTryInDoubt;
+
+    @Override
+    public void accept(Try ended) {
+        if (ended.last()) {
+            last.complete(ended);
+        } else if (!(ended.result() instanceof HttpClient.NotSent)) {
+            earlierTryInDoubt = true;
+        }
+    }
+
+    void await() {
+        try {
+            last.get();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            giveUp("the thread was interrupted");
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    void giveUp(String cause) {
+        last.complete(new Try(0, "", 0, new HttpClient.InDoubt(cause), Problem.noAnswer(cause), true));
+    }
+
+    @Nullable
+    Problem problem() {
+        return last.join().problem();
+    }
+
+    HttpResponse success(String what) {
+        Problem problem = problem();
+        if (problem != null) {
+            throw new ClientException(what, problem);
+        }
+        return (HttpResponse) last.join().result();
+    }
+}
