@@ -117,6 +117,18 @@ class NodeEnvironmentIT {
         assertThat(run.exitCode()).isEqualTo(1);
     }
 
+    @Test
+    void aWrongOptionForItsFolderKeepsItStopped() throws Exception {
+        List<String> command = cluster.command(0).stream()
+                .map(word -> word.replace("--shards=1", "--shards=2"))
+                .toList();
+
+        Run run = Run.of(new ProcessBuilder(command), "");
+
+        run.failedWith("1 shards", "2 shards");
+        assertThat(run.exitCode()).isEqualTo(2);
+    }
+
     private static void requireService() {
         Storefront shop = cluster.storefront(0);
         shop.awaitField(shop.place("alice", Basket.PLAIN), "charge", "charged");

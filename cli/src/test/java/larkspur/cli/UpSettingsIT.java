@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,6 +69,52 @@ class UpSettingsIT {
             Files.move(backup.resolve("data"), data);
             cluster.run("up").succeeded();
             cluster.storefront(3).awaitField(order, "charge", "charged");
+        }
+    }
+
+    @Test
+    void aNodeCantJoinUnderTheUrlOfOneThatRuns() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+            ProcessBuilder joiner = Run.command(
+                    "node",
+                    "--config=" + Secrets.file(dir),
+                    "--data-dir=" + dir.resolve("new"),
+                    "--join=" + cluster.url(1),
+                    "--listen=127.0.0.2",
+                    "--warm-up=0s");
+            joiner.environment().put("LARKSPUR_URL", cluster.url(0).toString());
+
+            Run run = Run.of(joiner, "");
+
+            run.failedWith("already answers at " + cluster.url(0), "LARKSPUR_URL");
+            assertThat(run.exitCode()).isEqualTo(78);
+        }
+    }
+
+    @Test
+    void aNodeThatJoinedKeepsItsNumberUnderANewSecretAndUrl() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
+            cluster.run("up", "--nodes=4").succeeded();
+            cluster.run("down").succeeded();
+            Path secrets = Secrets.file(dir);
+            String secret = cluster.file().path("cluster_secret").asString();
+            Files.writeString(secrets, Files.readString(secrets).replace(secret, "a-new-secret"));
+            for (int id = 0; id < 4; id++) {
+                Files.delete(Path.of(cluster.node(id).path("data_dir").asString(), "cluster"));
+            }
+            for (int id = 0; id < TestCluster.NODES; id++) {
+                cluster.startByHand(id);
+            }
+
+            Process joiner = new ProcessBuilder(cluster.command(3).stream()
+                            .map(word -> word.replace("--url=http://127.0.0.1", "--url=http://localhost"))
+                            .toList())
+                    .redirectError(dir.resolve("joiner.log").toFile())
+                    .start();
+
+            await().atMost(Run.PATIENCE)
+                    .until(() -> !joiner.isAlive() || Api.isOk(cluster.url(3).resolve("/readyz")));
+            assertThat(dir.resolve("joiner.log")).content().contains("Started node 3 at http://localhost");
         }
     }
 

@@ -48,8 +48,27 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
 
     /** Fails now if a new node's address or secret is wrong, and changes nothing in the cluster. */
     void knock(Trust trust) throws IOException, InterruptedException {
+        if (isAnsweredFor(trust)) {
+            throw new WrongFolder(("A node already answers at %s, and this one would take its place. Give it a --url of"
+                            + " its own, and see that LARKSPUR_URL is not set for another command")
+                    .formatted(profile.getUrl()));
+        }
         if (stored().isEmpty()) {
             requireSameHistory(apply(trust, enquiry(), Optional.empty()));
+        }
+    }
+
+    /** It does not listen yet, so whoever answers at its URL is another node. To the members it would be that one on a new disk. */
+    private boolean isAnsweredFor(Trust trust) throws InterruptedException {
+        try {
+            int status = ask(
+                            trust.blockingClient(),
+                            URI.create(profile.getUrl()),
+                            enquiry().build())
+                    .statusCode();
+            return status == 200 || status == 409;
+        } catch (IOException _) {
+            return false;
         }
     }
 
