@@ -84,6 +84,25 @@ tests:
           - {labels: '{alertname="LarkspurFeedBehind"}', value: 1}
           - {labels: '{alertname="LarkspurFeedPartlyOn"}', value: 1}
 
+  - name: a quiet shop, whose troubles are too small to show in rates
+    interval: 15s
+    input_series:
+      - {series: 'up{job="larkspur", instance="a"}', values: 1x80}
+      - {series: 'larkspur_gate_operations_down{provider="payment"}', values: 0x80}
+      - {series: 'larkspur_gate_recent_calls{provider="payment"}', values: 3x80}
+      - {series: 'larkspur_gate_recent_failures{provider="payment"}', values: 3x80}
+      - {series: 'larkspur_gate_recent_calls{provider="warehouse"}', values: 0x80}
+      - {series: 'larkspur_gate_recent_failures{provider="warehouse"}', values: 0x80}
+      - {series: 'larkspur_dead_letters{reason="hold_expired"}', values: 1x80}
+      - {series: 'larkspur_storage_full{shard="0"}', values: 1x80}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="LarkspurProviderFailing"}', value: 1}
+          - {labels: '{alertname="LarkspurStuckOrders"}', value: 1}
+          - {labels: '{alertname="LarkspurStorageFull"}', value: 1}
+
   - name: a job under another name
     interval: 15s
     input_series:

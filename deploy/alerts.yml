@@ -10,6 +10,16 @@ groups:
           summary: "The {{ $labels.provider }} provider is down"
           runbook: docs/runbook.md#provider-down
 
+      - alert: LarkspurProviderFailing
+        expr: |
+          sum by (provider) (larkspur_gate_recent_failures) / sum by (provider) (larkspur_gate_recent_calls) >= 0.5
+            unless max by (provider) (larkspur_gate_operations_down) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.provider }} provider fails {{ $value | humanizePercentage }} of its calls"
+          runbook: docs/runbook.md#provider-down
+
       - alert: LarkspurProviderThrottles
         expr: min by (provider) (larkspur_gate_calls_per_second) < +Inf
         for: 10m
@@ -36,7 +46,7 @@ groups:
           runbook: docs/runbook.md#backlog-filling
 
       - alert: LarkspurStuckOrders
-        expr: sum by (reason) (larkspur_dead_letters{reason=~".*_unavailable"}) > 0
+        expr: sum by (reason) (larkspur_dead_letters{reason=~".*_unavailable|hold_expired"}) > 0
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanize }} dead letters wait for a replay ({{ $labels.reason }})"
@@ -113,6 +123,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+          runbook: docs/runbook.md#disk-filling
+
+      - alert: LarkspurStorageFull
+        expr: sum(larkspur_storage_full) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} shards refuse new orders for want of disk"
           runbook: docs/runbook.md#disk-filling
 
       - alert: LarkspurCertificateExpiring

@@ -140,3 +140,46 @@ test("orders that wait while none settles raise an alarm, as does a node that is
   cluster.nodes[0].ready = false;
   assert.deepEqual(headlinesAt(22, 6), ["Node 0 is catching up."]);
 });
+
+/** The headlines for a healthy cluster with these changes. */
+function headlines({ backlog = {}, gates = [], latency = {}, settledPerSecond = 100 }) {
+  const healthy = {
+    provider: "payment",
+    down_operations: [],
+    calls_per_second: null,
+    recent_calls: 0,
+    recent_failures: 0,
+  };
+  const cluster = {
+    nodes: gates.map((gate, id) => ({ id, state: "active", up: true, gates: [{ ...healthy, ...gate }] })),
+    latency,
+    backlog: { moving: 100, finishing: 20, limit: 5e6, dead_letters: 0, unanswered_shards: [], ...backlog },
+    feed: { events: 0, lag_ms: 0 },
+    moves: { degraded: 0, repairing: 0 },
+  };
+  return alarms(cluster, 0, settledPerSecond).map((alarm) => alarm.headline);
+}
+
+test("refused orders raise an alarm with their cause", () => {
+  assert.deepEqual(headlines({}), []);
+  assert.deepEqual(headlines({ backlog: { shards_storage_full: 24 } }), [
+    "New orders are refused in 24 shards: a disk is full.",
+  ]);
+  assert.deepEqual(headlines({ latency: { accept: { count: 90 }, turned_away: { count: 10 } } }), [
+    "10 of 100 orders got a 503 in the last 5 s.",
+  ]);
+});
+
+test("a backlog that runs away raises an alarm though orders settle and no call fails", () => {
+  assert.deepEqual(headlines({ backlog: { moving: 480 }, settledPerSecond: 15 }), [
+    "Orders are piling up: 500 are unfinished, and 15 settle each second.",
+  ]);
+});
+
+test("a provider that failed its last calls raises an alarm until a later one succeeds", () => {
+  const failed = { last_calls_failed: true, idle_ms: 30_000 };
+  assert.deepEqual(headlines({ gates: [failed, { last_calls_failed: false, idle_ms: 60_000 }] }), [
+    "The payment provider failed its last calls.",
+  ]);
+  assert.deepEqual(headlines({ gates: [failed, { last_calls_failed: false, idle_ms: 10_000 }] }), []);
+});

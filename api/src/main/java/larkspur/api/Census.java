@@ -131,6 +131,7 @@ final class Census {
     private static void writeLatency(JsonGenerator json, Collection<NodeReport> reports) {
         Json.object(json, "accept", reports.stream().map(NodeReport::getAcceptLatency), RecentLatency::write);
         Json.object(json, "read", reports.stream().map(NodeReport::getReadLatency), RecentLatency::write);
+        Json.object(json, "turned_away", reports.stream().map(NodeReport::getTurnedAwayLatency), RecentLatency::write);
     }
 
     private static void writeReplica(JsonGenerator json, NodeReport.Replica replica) {
@@ -159,7 +160,13 @@ final class Census {
         }
         json.writeNumberProperty("in_flight", gate.getInFlight())
                 .writeNumberProperty("recent_calls", gate.getRecentCalls())
-                .writeNumberProperty("recent_failures", gate.getRecentFailures());
+                .writeNumberProperty("recent_failures", gate.getRecentFailures())
+                .writeBooleanProperty("last_calls_failed", gate.getLastCallsFailed());
+        if (gate.hasIdleMillis()) {
+            json.writeNumberProperty("idle_ms", gate.getIdleMillis());
+        } else {
+            json.writeNullProperty("idle_ms");
+        }
     }
 
     /** A sum that leaves shards out is not the cluster's, and a reader would take its 0 for an empty backlog. */

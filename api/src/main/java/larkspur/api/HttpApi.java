@@ -61,7 +61,11 @@ public final class HttpApi implements HttpHandler {
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
         this.lateWrites = new LateWrites(loop, cluster);
-        cluster.addToReports(metrics::report);
+        LastCalls lastCalls = new LastCalls(loop);
+        cluster.addToReports(report -> {
+            metrics.report(report);
+            lastCalls.report(report);
+        });
 
         Shards shards = new Shards(loop, cluster);
         OrderEndpoints orders = new OrderEndpoints(loop, shards, new FencingTokens(loop, cluster), cluster.budget());

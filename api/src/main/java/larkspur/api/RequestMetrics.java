@@ -29,6 +29,7 @@ final class RequestMetrics {
     private final Map<String, RouteTimers> routes = new HashMap<>();
     private final RecentLatency accepts = new RecentLatency();
     private final RecentLatency reads = new RecentLatency();
+    private final RecentLatency turnedAway = new RecentLatency();
     private @Nullable HttpResponse lastScrape;
     private long scrapeSharedUntilNanos;
 
@@ -52,7 +53,9 @@ final class RequestMetrics {
     }
 
     void report(NodeReport.Builder report) {
-        report.setAcceptLatency(accepts.encode(nowNanos())).setReadLatency(reads.encode(nowNanos()));
+        report.setAcceptLatency(accepts.encode(nowNanos()))
+                .setReadLatency(reads.encode(nowNanos()))
+                .setTurnedAwayLatency(turnedAway.encode(nowNanos()));
     }
 
     /** It needs no key. So callers who come together share one text, and a flood of them gets a tenth of the loop at most. */
@@ -69,8 +72,8 @@ final class RequestMetrics {
     }
 
     private @Nullable RecentLatency recentLatency(String route, int status) {
-        if (status == 202 && route.equals("POST /v1/customers/{customer}/orders")) {
-            return accepts;
+        if (route.equals("POST /v1/customers/{customer}/orders")) {
+            return status == 202 ? accepts : status == 503 ? turnedAway : null;
         }
         return status == 200 && route.equals("GET /v1/customers/{customer}/orders/{id}") ? reads : null;
     }

@@ -5,6 +5,7 @@ import static larkspur.api.Rig.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import larkspur.api.v1.NodeReport;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Reply;
@@ -62,9 +63,30 @@ class ClusterTest {
         assertThat(status.at("/nodes/0/gates/0/calls_per_second").asDouble()).isEqualTo(1.5);
         assertThat(status.get("backlog")).isEqualTo(json("""
                 {"moving": null, "stuck": null, "finishing": null, "limit": null, "accepted": null, "settled": null,
-                 "dead_letters": null,
-                 "at_least": {"moving": 3, "stuck": 0, "finishing": 0, "limit": 200, "accepted": 0, "settled": 0, "dead_letters": 0},
+                 "dead_letters": null, "shards_storage_full": null, "shards_backlog_full": null,
+                 "at_least": {"moving": 3, "stuck": 0, "finishing": 0, "limit": 200, "accepted": 0, "settled": 0, "dead_letters": 0,
+                   "shards_storage_full": 0, "shards_backlog_full": 0},
                  "unanswered_shards": [2]}"""));
+    }
+
+    @Test
+    void failuresAreRememberedUntilTheNextCall() {
+        assertThat(List.of(
+                        lastCallsFailed(0, 0),
+                        lastCallsFailed(3, 3),
+                        lastCallsFailed(0, 0),
+                        lastCallsFailed(1, 0),
+                        lastCallsFailed(0, 0)))
+                .containsExactly(false, true, true, false, false);
+    }
+
+    private boolean lastCallsFailed(int calls, int failures) {
+        NodeReport.Builder report = READY.toBuilder();
+        report.getGatesBuilder(0).setRecentCalls(calls).setRecentFailures(failures);
+        rig.cluster.reports.put(0, report.build());
+        return json(rig.get("/v1/cluster"))
+                .at("/nodes/0/gates/0/last_calls_failed")
+                .asBoolean();
     }
 
     @Test

@@ -86,6 +86,9 @@ record NodeStatus(JsonNode json) {
                 if (failures > 0 && failures >= FAILING_SHARE * calls) {
                     return "%,d of %,d calls failed".formatted(failures, calls);
                 }
+                if (gate.path("last_calls_failed").asBoolean(false)) {
+                    return "last calls failed";
+                }
                 JsonNode limit = gate.path("calls_per_second");
                 return limit.isNumber() ? "held to %,.0f/s".formatted(limit.asDouble()) : "ok";
             }

@@ -94,7 +94,24 @@ final class StatusCommand implements Callable<Integer> {
                 "Dead letters: %s%s%n",
                 count.apply("dead_letters"),
                 sums.path("dead_letters").asLong(0) == 0 ? "" : " (see `larkspur dead-letters causes`)");
+        describeRefusals(cluster, sums, out);
         new FeedStatus(cluster).print(out);
+    }
+
+    private static void describeRefusals(JsonNode cluster, JsonNode sums, PrintWriter out) {
+        for (String code : List.of("storage_full", "backlog_full")) {
+            long shards = sums.path("shards_" + code).asLong(0);
+            if (shards > 0) {
+                out.printf("New orders are refused with %s in %,d of the shards.%n", code, shards);
+            }
+        }
+        long turnedAway = cluster.path("nodes")
+                .valueStream()
+                .mapToLong(node -> node.at("/latency/turned_away/count").asLong(0))
+                .sum();
+        if (turnedAway > 0) {
+            out.printf("Orders that got a 503 in the last 5 s: %,d%n", turnedAway);
+        }
     }
 
     private static void describeWaits(NodeStatus node, PrintWriter out) {

@@ -24,6 +24,24 @@ class StatusTest {
     }
 
     @Test
+    void namesRefusalsAndAProviderThatFailedItsLastCalls() {
+        var text = new StringWriter();
+
+        StatusCommand.describe(Json.MAPPER.readTree("""
+                {"nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "ready": true, "replicas": [],
+                   "latency": {"turned_away": {"count": 1134}},
+                   "gates": [{"provider": "payment", "down_operations": [], "last_calls_failed": true}]}],
+                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []},
+                 "backlog": {"shards_storage_full": 24, "shards_backlog_full": 0, "unanswered_shards": []}}
+                """), new PrintWriter(text));
+
+        assertThat(text.toString())
+                .contains(
+                        "refused with storage_full in 24 of the shards", "in the last 5 s: 1,134", "last calls failed")
+                .doesNotContain("backlog_full");
+    }
+
+    @Test
     void aThousandNodesFitOnAScreenThatShowsTheOneInTrouble() {
         String nodes = IntStream.range(0, 1000)
                 .mapToObj(id -> """

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.v1.NodeReport;
 import larkspur.archive.Archive;
@@ -35,8 +36,9 @@ final class NodeMetrics {
     private static final Request COUNT_DEAD_LETTERS = Request.newBuilder()
             .setCountDeadLetters(DeadLetterFilter.getDefaultInstance())
             .build();
-    private static final List<Reason> LETTER_REASONS = List.of(
-            Reason.PAYMENT_UNAVAILABLE, Reason.WAREHOUSE_UNAVAILABLE, Reason.PROCESSING_ERROR, Reason.PROVIDER_REFUSED);
+    private static final List<Reason> LETTER_REASONS = Stream.of(Reason.values())
+            .filter(reason -> reason != Reason.NO_REASON && reason != Reason.UNRECOGNIZED)
+            .toList();
 
     private record Series(String name, Tags tags) {}
 
@@ -122,6 +124,8 @@ final class NodeMetrics {
         for (NodeReport.Gate gate : report.getGatesList()) {
             Tags tags = Tags.of("provider", gate.getProvider());
             set("gate.operations.down", tags, gate.getDownOperationsCount());
+            set("gate.recent.calls", tags, (double) gate.getRecentCalls());
+            set("gate.recent.failures", tags, (double) gate.getRecentFailures());
             set("gate.calls.in.flight", tags, gate.getInFlight());
             set(
                     "gate.calls.per.second",
@@ -134,6 +138,7 @@ final class NodeMetrics {
         set("backlog.orders", shard.and("state", "moving"), (double) backlog.getMoving());
         set("backlog.orders", shard.and("state", "stuck"), (double) backlog.getStuck());
         set("backlog.orders", shard.and("state", "finishing"), (double) backlog.getFinishing());
+        set("storage.full", shard, (double) backlog.getShardsStorageFull());
         set("backlog.limit", shard, (double) backlog.getLimit());
     }
 

@@ -22,7 +22,12 @@ public final class Pages implements HttpHandler {
                     "console/chart.js",
                     "console/overview.js",
                     "console/nodes.js")
-            .assets("larkspur/pages", "console/dead-letters.js", "console/confirm.js", "console/order-search.js")
+            .assets(
+                    "larkspur/pages",
+                    "console/dead-letters.js",
+                    "console/jobs.js",
+                    "console/confirm.js",
+                    "console/order-search.js")
             .assets("META-INF/resources/webjars/uplot/1.6.30/dist", "uPlot.esm.js", "uPlot.min.css");
 
     public Pages(HttpHandler api) {

@@ -80,19 +80,26 @@ async function poll() {
   }
 }
 
+let signingIn = false;
+
 async function submitKey(event) {
   event.preventDefault();
+  if (signingIn) {
+    return;
+  }
   // As it comes from cluster.json, with or without its quotes.
   const typed = event.target.elements.key.value.replace(/^[\s"']+|[\s"',]+$/g, "");
   try {
     if (!/^[!-~]+$/.test(typed)) {
       throw new Error("A key has only visible ASCII characters, and no spaces.");
     }
+    signingIn = true;
     await signIn(typed);
     poll();
   } catch (failure) {
     state.signInTrouble = failure.status === 401 ? "That is not one of this cluster's keys." : failure.message;
   }
+  signingIn = false;
   draw();
 }
 

@@ -53,7 +53,7 @@ export function standing(order) {
     case "confirmed":
       return {
         tone: order.charge === "failed" ? "warn" : "good",
-        badge: "Confirmed",
+        badge: order.charge === "failed" ? "Confirmed, not paid" : "Confirmed",
         headline: "Your order is confirmed.",
       };
     case "rejected":

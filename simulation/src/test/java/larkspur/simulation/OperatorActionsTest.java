@@ -146,6 +146,17 @@ class OperatorActionsTest {
         assertThat(uncounted).map(this::statusOf).containsOnly("stuck");
     }
 
+    @Test
+    void theClustersStateSaysThatOrdersAreRefusedAndWhy() {
+        IntStream.range(0, NODES).forEach(node -> world.fleet.setShortOfDisk(node, true));
+        idle(2);
+        send(Requests.toHttp(world.shoppers.newOrder("alice"), new ApiRequests(Fleet.STOREFRONT_KEY)));
+
+        JsonNode cluster = get("/v1/cluster");
+        assertThat(cluster.at("/backlog/shards_storage_full").asInt(0)).isEqualTo(SHARDS);
+        assertThat(cluster.at("/latency/turned_away/count").asInt(0)).isOne();
+    }
+
     private String preview() {
         return "{\"preview\":%s}"
                 .formatted(json(post("/v1/cancellations?dry_run=true", "{}", "dry"))

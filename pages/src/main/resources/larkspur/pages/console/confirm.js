@@ -1,4 +1,4 @@
-// The question that comes before every replay and cancellation.
+// The question that comes before every replay, cancellation and dismissal.
 import { html, render } from "../lit-html.js";
 import { notice } from "./parts.js";
 import { acted } from "./session.js";
@@ -10,6 +10,9 @@ export const VERBS = {
     jobs: "/v1/replays",
     effect:
       "Each order goes on from where it stopped. One whose card hold has expired gets a new hold first. Nothing is charged, reserved or shipped twice.",
+    effectOnRefused:
+      "Each refused call is sent again. If a capture found its hold gone, the card is authorized again and charged once. A letter comes back if the provider still refuses.",
+    refusal: "the nodes' logs say why",
   },
   cancel: {
     word: "Cancel",
@@ -17,12 +20,21 @@ export const VERBS = {
     jobs: "/v1/cancellations",
     effect:
       "Each stuck order's hold and stock are released, and it is not charged. Any other order is left alone. This can't be undone.",
+    refusal: "only a stuck order can be cancelled",
+  },
+  dismiss: {
+    word: "Dismiss",
+    tone: "bad",
+    jobs: "/v1/dismissals",
+    effect:
+      "Each refused capture or undo is given up, so settle it with the provider first. An order whose capture is dismissed stays unpaid. This can't be undone.",
+    refusal: "all of an order's dead letters must be refusals, and must match",
   },
 };
 
 /**
  * Opens a dialog. `prepare` gives what it shows, and the `button` and `act` that go ahead, if anything can. The dialog stays open
- * when that fails, so that the same action can be sent again.
+ * when that fails, so that the same action can be sent again. Only a 4xx says that it was not carried out.
  */
 export async function confirm(verb, title, prepare) {
   const dialog = document.body.appendChild(document.createElement("dialog"));
@@ -30,32 +42,43 @@ export async function confirm(verb, title, prepare) {
   let trouble = "";
   let busy = false;
 
-  const attempt = async (work) => {
+  const attempt = async (work, isAction = false) => {
     [busy, trouble] = [true, ""];
     draw();
     try {
       await work();
     } catch (failure) {
-      trouble = failure.message;
+      trouble =
+        isAction && (failure.status === 0 || failure.status >= 500)
+          ? notice(
+              "warn",
+              "It may have started.",
+              `${failure.message} Press the button again to make sure: nothing is done twice.`,
+            )
+          : notice("bad", "That didn't work.", failure.message);
     }
     busy = false;
     draw();
+    // After Go back, the dialog is the only place that could say how an action ended.
+    if (isAction && trouble && !dialog.open) {
+      document.body.append(dialog);
+      dialog.showModal();
+    }
   };
   const goAhead = async () => {
-    await offer.act();
+    await offer.act().finally(acted);
     dialog.close();
-    acted();
   };
   const draw = () =>
     render(
       html`<div class="stack">
         <h2 id="question" tabindex="-1" autofocus>${title}</h2>
         ${offer.content}
-        <p>${VERBS[verb].effect}</p>
-        <div role="alert">${trouble && notice("bad", "That didn't work.", trouble)}</div>
+        <p>${offer.effect ?? VERBS[verb].effect}</p>
+        <div role="alert">${trouble}</div>
         <footer class="row">
           <button @click=${() => dialog.close()}>Go back</button>
-          ${offer.act ? html`<button class="filled ${VERBS[verb].tone}" aria-disabled=${busy} @click=${() => busy || attempt(goAhead)}>${offer.button}</button>` : ""}
+          ${offer.act ? html`<button class="filled ${VERBS[verb].tone}" aria-disabled=${busy} @click=${() => busy || attempt(goAhead, true)}>${offer.button}</button>` : ""}
         </footer>
       </div>`,
       dialog,
@@ -63,6 +86,7 @@ export async function confirm(verb, title, prepare) {
 
   dialog.setAttribute("aria-labelledby", "question");
   dialog.addEventListener("close", () => dialog.remove());
+  addEventListener("hashchange", () => dialog.close(), { once: true });
   draw();
   dialog.showModal();
   await attempt(async () => {

@@ -1,24 +1,27 @@
-// Dead letters by cause, and the jobs that replay or cancel them.
+// Dead letters by cause, and the jobs that deal with them.
 import { counted, label, moment, number } from "../format.js";
 import { newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { confirm, VERBS } from "./confirm.js";
-import { badge, empty, notice, orderLink, section, table } from "./parts.js";
-import { acted, api, changed } from "./session.js";
+import { expectJob, jobSection, readJobs } from "./jobs.js";
+import { describeFilter, empty, notice, orderLink, section, table } from "./parts.js";
+import { api, changed } from "./session.js";
 
-const JOBS_SHOWN = 10;
-const JOBS_EVERY_MS = 20_000;
+const PAGE = 20;
+const LARGEST_PAGE = 100;
+const REFUSED = "provider_refused";
+const REMARKS = {
+  hold_expired: "Not charged. A replay places a new hold on the card.",
+  [REFUSED]:
+    "These orders are final, so they can't be cancelled. Where a capture was refused, the goods are booked and not paid for.",
+};
 
 let causes = null;
-let jobs = [];
-let jobsReadAt = 0;
-/** The cause whose letters are listed, with the pages read so far. They stay as they are while somebody reads them. */
+/** The cause whose letters are listed, with the pages read so far. */
 let listed = null;
+/** Counts changes of view, in which an operator may have dealt with a letter. */
+let visit = 0;
 let trouble = "";
-
-function describe({ service, reason }) {
-  return `${reason ? label(reason) : "Every cause"}${service ? ` (${service} service)` : ""}`;
-}
 
 function lettersOf({ service, reason }, limit, cursor = "") {
   return api(url`/v1/dead-letters?service=${service ?? ""}&reason=${reason ?? ""}&limit=${limit}&cursor=${cursor}`);
@@ -43,13 +46,20 @@ async function attempt(work) {
 
 function list(filter, earlier = [], cursor = "") {
   return attempt(async () => {
-    const page = await lettersOf(filter, 20, cursor);
-    listed = { filter, letters: [...earlier, ...page.dead_letters], cursor: page.next_cursor };
+    const page = await lettersOf(filter, PAGE, cursor);
+    listed = {
+      filter,
+      letters: [...earlier, ...page.dead_letters],
+      cursor: page.next_cursor,
+      count: listed?.count ?? 0,
+      visit,
+    };
   });
 }
 
-async function open(filter) {
-  await list(filter);
+async function open({ service, reason, count }) {
+  await list({ service, reason });
+  listed &&= { ...listed, count };
   document.querySelector("#preview")?.focus();
 }
 
@@ -58,10 +68,11 @@ function propose(verb, filter) {
   // One key for the dialog, so that pressing again after a failure completes the same job.
   const key = newKey();
   const start = async (token) => {
-    await api(path, { method: "POST", body: { ...filter, preview: token }, key });
-    [listed, jobsReadAt] = [null, 0];
+    expectJob();
+    await api(path, { method: "POST", body: { ...filter, preview: token }, key }).finally(expectJob);
+    listed = null;
   };
-  return confirm(verb, `${word}: ${describe(filter).toLowerCase()}`, async () => {
+  return confirm(verb, `${word}: ${describeFilter(filter).toLowerCase()}`, async () => {
     const [{ matched, preview: token }, sample] = await Promise.all([
       api(`${path}?dry_run=true`, { method: "POST", body: filter }),
       lettersOf(filter, 3),
@@ -74,7 +85,8 @@ function propose(verb, filter) {
       <p class="quiet">The job takes only the ${number(matched)} counted here, and leaves any that are parked later.</p>`;
     // An order has at most one letter in each service, so across services there may be fewer orders than letters.
     const noun = filter.service ? "order" : "dead letter";
-    return { content, button: `${word} ${counted(matched, noun)}`, act: () => start(token) };
+    const effect = verb === "replay" && filter.reason === REFUSED ? VERBS.replay.effectOnRefused : undefined;
+    return { content, effect, button: `${word} ${counted(matched, noun)}`, act: () => start(token) };
   });
 }
 
@@ -85,13 +97,13 @@ function causeTable() {
       "An order is parked here when its retry budget runs out, its card hold expires, or its message can't be handled.",
     );
   }
-  const actions = ({ service, reason }) => html`<div class="row">
-    <button @click=${() => open({ service, reason })}>Preview</button>
-    ${Object.entries(VERBS).map(([verb, { word }]) => html`<button @click=${() => propose(verb, { service, reason })}>${word}…</button>`)}
+  const actions = ({ service, reason, count }) => html`<div class="row">
+    <button @click=${() => open({ service, reason, count })}>Preview</button>
+    ${["replay", reason === REFUSED ? "dismiss" : "cancel"].map((verb) => html`<button @click=${() => propose(verb, { service, reason })}>${VERBS[verb].word}…</button>`)}
   </div>`;
-  return html`${table(causes.causes, describe, {
+  return html`${table(causes.causes, describeFilter, {
     Cause: (cause) => html`<strong>${label(cause.reason)}</strong>
-      ${cause.reason === "hold_expired" ? html`<div class="quiet small">Not charged. A replay places a new hold on the card.</div>` : ""}`,
+      ${REMARKS[cause.reason] ? html`<div class="quiet small">${REMARKS[cause.reason]}</div>` : ""}`,
     Service: (cause) => cause.service,
     "Dead letters": (cause) => number(cause.count),
     Actions: actions,
@@ -102,75 +114,46 @@ function causeTable() {
 function preview({ filter, letters, cursor }) {
   const content = html`${letterTable(letters, (letter) => orderLink(letter.customer, letter.order))}
     ${cursor ? html`<p><button @click=${() => list(filter, letters, cursor)}>Show more</button></p>` : ""}`;
-  return html`<div id="preview" tabindex="-1">${section(describe(filter), content, `${number(letters.length)} shown`)}</div>`;
+  return html`<div id="preview" tabindex="-1">${section(describeFilter(filter), content, `${number(letters.length)} shown`)}</div>`;
 }
 
-function progress(job) {
-  const unheard = job.missing_shards.length + job.unanswered_shards.length;
-  const remarks = [
-    `${number(job.done)} of ${number(job.matched)}`,
-    job.refused > 0 && `${number(job.refused)} refused`,
-    unheard > 0 && `${counted(unheard, "shard")} left out`,
-  ];
-  return html`<progress aria-label="Progress" max=${job.matched || 1} value=${job.done + job.refused}></progress>
-    <div class="quiet small">${remarks.filter(Boolean).join(" · ")}</div>`;
-}
-
-function jobTable() {
-  if (jobs.length === 0) {
-    return empty("No jobs yet.", "A replay or cancellation in bulk shows its progress here, and goes on if you leave.");
+/** The letters that are listed stay as they are while somebody reads them, unless one may have gone. */
+async function relist() {
+  const before = listed;
+  const count = causes.causes.find((cause) => describeFilter(cause) === describeFilter(before.filter))?.count;
+  if (count === undefined) {
+    listed = null;
+  } else if (count < before.count || before.visit !== visit) {
+    const page = await lettersOf(before.filter, Math.min(Math.max(before.letters.length, PAGE), LARGEST_PAGE));
+    listed =
+      listed === before ? { ...before, letters: page.dead_letters, cursor: page.next_cursor, count, visit } : listed;
+  } else {
+    before.count = count;
   }
-  const stop = (job) => attempt(() => api(VERBS[job.verb].jobs + url`/${job.id}/stop`, { method: "POST" }).then(acted));
-  const tone = (job) =>
-    job.state === "running" ? "busy" : job.state === "finished" && job.refused === 0 ? "good" : "warn";
-  return table(jobs, (job) => job.id, {
-    Job: (job) => html`<strong>${VERBS[job.verb].word}</strong>
-      <div class="quiet small">${describe(job.filter)}</div>`,
-    Started: (job) => moment(job.started_at),
-    Progress: progress,
-    State: (job) => html`<div class="row">
-      ${badge(tone(job), label(job.state))}${job.state === "running" ? html`<button @click=${() => stop(job)}>Stop</button>` : ""}
-    </div>`,
-  });
 }
 
-/** A list makes each shard send up to 100 jobs, so between lists only the running ones are read. */
-async function readJobs() {
-  if (Date.now() - jobsReadAt < JOBS_EVERY_MS) {
-    const before = jobs;
-    const after = await Promise.all(
-      before.map((job) => (job.state === "running" ? api(VERBS[job.verb].jobs + url`/${job.id}`) : job)),
-    );
-    jobs = jobs === before ? after : jobs;
-    return;
-  }
-  const lists = await Promise.all(Object.values(VERBS).map((verb) => api(verb.jobs)));
-  jobsReadAt = Date.now();
-  jobs = lists
-    .flatMap((each) => each.jobs)
-    .sort((a, b) => b.started_at.localeCompare(a.started_at))
-    .filter((job, index) => index < JOBS_SHOWN || job.state === "running");
-}
+addEventListener("hashchange", () => visit++);
 
 export const deadLetters = {
   title: "Dead letters",
 
   async read() {
     try {
-      [causes] = await Promise.all([api("/v1/dead-letters/causes"), readJobs()]);
+      [causes] = await Promise.all([api("/v1/dead-letters/causes"), readJobs().finally(changed)]);
     } catch (failure) {
       causes = null;
       throw failure;
     }
-    if (listed && !causes.causes.map(describe).includes(describe(listed.filter))) {
-      listed = null;
+    trouble = "";
+    if (listed) {
+      await relist();
     }
   },
 
   draw() {
     // The jobs stay when the letters can't be counted, since an operator may need to stop one just then.
-    return html`${trouble && notice("bad", "That didn't work.", trouble)}
-      ${causes && section("By cause", causeTable(), `${number(causes.total)} in all`)}${listed && preview(listed)}
-      ${causes || jobs.length > 0 ? section("Jobs", jobTable()) : ""}`;
+    return html`${trouble && notice("bad", "The dead letters could not be listed.", trouble)}
+      ${causes && section("By cause", causeTable(), `${number(causes.total)} in all`)}${listed?.visit === visit ? preview(listed) : ""}
+      ${jobSection()}`;
   },
 };

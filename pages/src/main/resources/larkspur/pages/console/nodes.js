@@ -20,6 +20,9 @@ function state(node) {
   if (!node.up) {
     return badge("bad", "Not answering");
   }
+  if (node.replicas.some((replica) => replica.damaged)) {
+    return badge("bad", "Damaged");
+  }
   return node.ready ? badge("good", "Ready") : badge("warn", "Catching up");
 }
 
@@ -34,6 +37,9 @@ function gate(node, provider) {
   }
   if (isFailing({ calls: found.recent_calls, failures: found.recent_failures })) {
     return html`${badge("warn", `${number(found.recent_failures)} of ${number(found.recent_calls)} failed`)}${flying}`;
+  }
+  if (found.last_calls_failed) {
+    return html`${badge("warn", "Last calls failed")}${flying}`;
   }
   return html`${found.calls_per_second === null ? badge("good", "Open") : badge("warn", `${number(found.calls_per_second)} calls/s`)}${flying}`;
 }

@@ -1,6 +1,6 @@
 // A customer's orders, and any one order's timeline.
 import { label, moment, money, number } from "../format.js";
-import { url } from "../http.js";
+import { Failure, newKey, url } from "../http.js";
 import { html } from "../lit-html.js";
 import { message, receipt, steps, timeline } from "../order-card.js";
 import { standing } from "../wording.js";
@@ -24,12 +24,12 @@ function search(event) {
 }
 
 function status(order) {
-  return badge(standing(order).tone, label(order.status));
+  return badge(standing(order).tone, label(order.status) + (order.charge === "failed" ? ", not paid" : ""));
 }
 
 function list(customer, page) {
-  if (page.orders.length === 0) {
-    return html`<div class="card">${empty("This customer has no orders.", "Capital and small letters differ in a customer's id.")}</div>`;
+  if (page.orders.length === 0 && !page.next_cursor) {
+    return html`<div class="card">${empty(`${customer} has no orders.`, "Capital and small letters differ in a customer's id.")}</div>`;
   }
   const rows = table(page.orders, (order) => order.id, {
     Order: (order) => orderLink(customer, order.id),
@@ -39,17 +39,30 @@ function list(customer, page) {
     Placed: (order) => moment(order.accepted_at),
   });
   return section(
-    "Newest first",
+    `Orders of ${customer}, newest first`,
     html`${rows}${page.next_cursor && html`<p><a href=${url`#/orders/${customer}//${page.next_cursor}`}>Older orders</a></p>`}`,
   );
 }
 
 function propose(verb, order) {
   const { word } = VERBS[verb];
+  const key = newKey();
+  const act = async () => {
+    const after = await api(`${pathOf([order.customer, order.id])}/${verb}`, { method: "POST", key });
+    // The API takes a replay of an order that has nothing parked, and does nothing.
+    if (
+      verb === "replay" &&
+      (order.status === "stuck" ? after.replays === order.replays : after.version === order.version)
+    ) {
+      throw new Failure(409, `Nothing was replayed: the order is ${after.status}, and has nothing parked.`);
+    }
+  };
+  const effect = verb === "replay" && order.status !== "stuck" ? VERBS.replay.effectOnRefused : undefined;
   return confirm(verb, `${word} this order?`, () => ({
     content: receipt(order),
+    effect,
     button: `${word} order`,
-    act: () => api(`${pathOf([order.customer, order.id])}/${verb}`, { method: "POST" }),
+    act,
   }));
 }
 
@@ -64,14 +77,14 @@ function detail(order) {
     Hold: order.hold,
     Charge: order.charge,
   };
-  const actions = Object.entries(VERBS).map(
-    ([verb, { word }]) => html`<button @click=${() => propose(verb, order)}>${word}…</button>`,
-  );
+  const verbs =
+    order.status === "stuck" ? ["replay", "cancel"] : order.charge === "failed" ? ["replay", "dismiss"] : [];
+  const actions = verbs.map((verb) => html`<button @click=${() => propose(verb, order)}>${VERBS[verb].word}…</button>`);
   return html`<div class="halves">
     ${section(
       "State",
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
-      ${order.status === "stuck" ? html`<div class="row">${actions}</div>` : ""}`,
+      ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
     )}
     ${section(
@@ -86,10 +99,16 @@ function detail(order) {
   </div>`;
 }
 
+// What was typed and never sent would stay above another customer's list.
+addEventListener("hashchange", () => document.querySelector("form.search")?.reset());
+
 export const orderSearch = {
   title: "Orders",
 
   async read(address) {
+    if (address.slice(0, 2).some((part) => /^\.\.?$/.test(part))) {
+      throw new Error("A browser can't ask for an id that is only dots.");
+    }
     if (address[0]) {
       const path = pathOf(address);
       // An answer that can't be confirmed any more is dropped, since it may say that a charged order is not.
@@ -108,9 +127,9 @@ export const orderSearch = {
     const answer = customer && !silence && found.path === pathOf(address) ? found.answer : null;
     return html`<form class="card search" role="search" @submit=${search}>
         <label class="field"><span>Customer</span>
-          <input name="customer" .value=${customer} required autocomplete="off" autocapitalize="off" spellcheck="false"></label>
+          <input name="customer" value=${customer} required autocomplete="off" autocapitalize="off" spellcheck="false"></label>
         <label class="field"><span>Order (optional)</span>
-          <input name="order" .value=${id} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
+          <input name="order" value=${id} autocomplete="off" autocapitalize="off" spellcheck="false"></label>
         <button class="filled busy">Find</button>
       </form>
       ${answer && (id ? detail(answer) : list(customer, answer))}`;

@@ -30,7 +30,7 @@ const backlog = new Chart(
 );
 
 function attention({ cluster, readings, silence }) {
-  const found = alarms(cluster, readings.stalledSeconds);
+  const found = alarms(cluster, readings.stalledSeconds, readings.latest.settled);
   if (found.length === 0) {
     const nodes = counted(cluster.nodes.filter(isInService).length, "node");
     if (silence) {
@@ -63,6 +63,9 @@ function providers(cluster) {
       }
       if (row.gates === 0) {
         return "–";
+      }
+      if (row.lastFailed) {
+        return badge("warn", "Open, last calls failed");
       }
       if (isFailing(row)) {
         return badge("warn", "Open, calls failing");

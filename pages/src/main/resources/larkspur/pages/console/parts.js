@@ -1,5 +1,6 @@
 // Small templates that the console's views share.
 import { repeat } from "../directives/repeat.js";
+import { label } from "../format.js";
 import { url } from "../http.js";
 import { html } from "../lit-html.js";
 
@@ -19,6 +20,10 @@ export function section(title, content, aside = "") {
   return html`<section class="card stack">
     <header class="row spread"><h2>${title}</h2><span class="quiet small">${aside}</span></header>${content}
   </section>`;
+}
+
+export function describeFilter({ service, reason }) {
+  return `${reason ? label(reason) : "Every cause"}${service ? ` (${service} service)` : ""}`;
 }
 
 export function orderLink(customer, id) {

@@ -6,6 +6,8 @@ export const SPAN_S = 300;
 const FAILING_SHARE = 0.01;
 /** A healthy order settles in about a second, and a failed call's first retries come well within this time. */
 const STALLED_AFTER_S = 20;
+/** The backlog of a healthy shop is a second's orders. These are the bounds of the alert LarkspurSlowSettling. */
+const BEHIND = { orders: 100, seconds: 10 };
 
 /** One request asks every shard and up to 100 nodes. This keeps it to about 50 such messages a second, at any size. */
 export function pollIntervalMs(nodes, shards) {
@@ -73,7 +75,9 @@ export function isInService(node) {
 export function provider(cluster, name) {
   const gates = cluster.nodes.flatMap((node) => node.gates).filter((gate) => gate.provider === name);
   const closed = gates.filter((gate) => gate.down_operations.length > 0);
+  const [latest] = gates.filter((gate) => gate.idle_ms != null).sort((a, b) => a.idle_ms - b.idle_ms);
   return {
+    lastFailed: Boolean(latest?.last_calls_failed) && gates.every((gate) => gate.recent_calls === 0),
     gates: gates.length,
     closed: closed.length,
     operations: [...new Set(closed.flatMap((gate) => gate.down_operations))].sort(),
@@ -92,9 +96,13 @@ export function isFailing({ calls, failures }) {
 export const PROVIDERS = { payment: "The payment provider", warehouse: "The warehouse" };
 
 /** What needs attention, the worst first. */
-export function alarms(cluster, stalledSeconds = 0) {
+export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
   const { backlog, feed, moves } = cluster;
-  const parked = (backlog.at_least ?? backlog).dead_letters;
+  const sums = backlog.at_least ?? backlog;
+  const parked = sums.dead_letters;
+  const [accepted, turnedAway] = ["accept", "turned_away"].map((kind) => cluster.latency?.[kind]?.count ?? 0);
+  const unfinished = backlog.moving + (backlog.finishing ?? 0);
+  const damaged = cluster.nodes.filter((node) => node.replicas?.some((replica) => replica.damaged));
   const behind = cluster.nodes.filter((node) => isInService(node) && node.up && node.ready === false);
   const silent = cluster.nodes.filter((node) => isInService(node) && !node.up).map((node) => node.id);
   const lacking = moves.degraded + moves.repairing;
@@ -112,13 +120,44 @@ export function alarms(cluster, stalledSeconds = 0) {
     "nodes",
   );
   raise(
+    sums.shards_storage_full > 0,
+    "bad",
+    `New orders are refused in ${counted(sums.shards_storage_full, "shard")}: a disk is full.`,
+    "They get storage_full until each of those shards' nodes has room.",
+  );
+  raise(
+    sums.shards_backlog_full > 0,
+    "bad",
+    `New orders are refused in ${counted(sums.shards_backlog_full, "shard")}: the backlog is full.`,
+    "They get backlog_full until orders have finished.",
+  );
+  raise(
+    isFailing({ calls: accepted + turnedAway, failures: turnedAway }),
+    "bad",
+    `${number(turnedAway)} of ${counted(accepted + turnedAway, "order")} got a 503 in the last 5 s.`,
+    "",
+  );
+  raise(
+    damaged.length > 0,
+    "bad",
+    `${counted(damaged.length, "node")} found damaged rows.`,
+    "Stop no other node.",
+    "nodes",
+  );
+  raise(
     share >= 0.8,
     "bad",
     `The backlog is at ${number(100 * share)}% of its limit.`,
     "Past it, new orders are refused.",
   );
   for (const [name, title] of Object.entries(PROVIDERS)) {
-    const { gates, closed, operations, calls, failures } = provider(cluster, name);
+    const { gates, closed, operations, calls, failures, lastFailed } = provider(cluster, name);
+    raise(
+      closed === 0 && lastFailed,
+      "warn",
+      `${title} failed its last calls.`,
+      "None has been made since, so it may still be down.",
+    );
     raise(
       closed > 0,
       "bad",
@@ -138,6 +177,15 @@ export function alarms(cluster, stalledSeconds = 0) {
     "warn",
     `No order has settled for ${number(stalledSeconds)} s, with ${number(backlog.moving)} waiting.`,
     "",
+  );
+  raise(
+    stalledSeconds < STALLED_AFTER_S && unfinished > BEHIND.orders + BEHIND.seconds * (settledPerSecond ?? Infinity),
+    "warn",
+    `Orders are piling up: ${number(unfinished)} are unfinished, and ${number(settledPerSecond)} settle each second.`,
+    Object.keys(PROVIDERS)
+      .filter((name) => provider(cluster, name).limited > 0)
+      .map((name) => `${PROVIDERS[name]} takes only so many calls.`)
+      .join(" "),
   );
   raise(
     feed.lag_ms > 60_000,

@@ -26,6 +26,8 @@ export async function api(path, options) {
     if (failure.status === 401) {
       signOut();
     }
+    // The console sends its own keys, so that advice is for other callers.
+    failure.message = failure.message.replace(/\s*[^.]*Idempotency-Key[^.]*\./g, "");
     throw failure;
   }
 }

@@ -187,7 +187,8 @@ public final class Intake implements Answerer<Request, Reply> {
             case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));
             case READ_BACKLOG ->
                 Reply.newBuilder()
-                        .setBacklog(backlogs.report(tx)
+                        .setBacklog(storefront
+                                .withRefusals(tx, backlogs.report(tx))
                                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
                         .setFeedBacklog(FeedOutbox.backlog(tx));
             case READ_FEED -> Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));

@@ -13,6 +13,7 @@ import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.KeyRow;
 import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.Lookup;
@@ -76,6 +77,12 @@ public final class Storefront {
         Order view = order.show(request.getCustomer(), ref.id());
         order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
         return Reply.newBuilder().setOrder(view);
+    }
+
+    /** Adds whether {@link #place} would refuse a new order now. */
+    public Backlog.Builder withRefusals(Transaction tx, Backlog.Builder backlog) {
+        return backlog.setShardsStorageFull(shortOfDisk.test(tx.shard()) ? 1 : 0)
+                .setShardsBacklogFull(backlogs.isFull(tx) ? 1 : 0);
     }
 
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {

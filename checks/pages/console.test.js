@@ -1,0 +1,225 @@
+// The console never calls an action a failure that may have run, and never shows an old state as the present one.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+import { Browser, button, DESKTOP, inspect, link, openConsole, PHONE, sees, showing, until } from "./browser.js";
+import { Cluster } from "./cluster.js";
+
+const FAILED = "That didn't work";
+
+const cluster = new Cluster(800);
+const browser = new Browser();
+const jobRow = (page, name) => page.getByRole("row", { name }).first();
+let customers = 0;
+
+before(() => Promise.all([cluster.start("--retry-budget=1s"), browser.start()]));
+afterEach(async () => {
+  await Promise.all([browser.closePages(), cluster.setFaults("payment", [])]);
+  await cluster.run("dead-letters", "cancel", "--reason=payment_unavailable", "--yes");
+});
+after(() => Promise.all([browser.stop(), cluster.remove()]));
+
+async function park(count) {
+  await cluster.setFaults("payment", [{ fault: "refuse", operation: "authorize" }]);
+  const orders = await Promise.all(Array.from({ length: count }, () => cluster.place(`parked-${customers++}`)));
+  await until(async () => (await cluster.status()).backlog.stuck === count);
+  return orders;
+}
+
+async function openLetters(device = DESKTOP) {
+  const page = await openConsole(browser, cluster, 0, device);
+  await link(page, "Dead letters").click();
+  await sees(page, "By cause");
+  return page;
+}
+
+/** Has the page's lists of jobs answered with what `list` gives for cancellations. */
+function serveJobs(page, list) {
+  return page.route(/\/v1\/(replays|cancellations|dismissals)(\/cancel_1)?$/, (route) => {
+    const { jobs, unanswered_shards = [] } = list();
+    const path = route.request().url();
+    return route.fulfill({
+      json: path.endsWith("cancel_1")
+        ? jobs[0]
+        : { jobs: path.endsWith("cancellations") ? jobs : [], unanswered_shards },
+    });
+  });
+}
+
+const JOB = {
+  id: "cancel_1",
+  verb: "cancel",
+  filter: { service: null, reason: null },
+  state: "running",
+  started_at: "2027-01-05T10:00:00.000Z",
+  sequence: 1,
+  matched: 9,
+  done: 4,
+  refused: 0,
+  missing_shards: [],
+  unanswered_shards: [],
+};
+
+test("a bulk cancellation whose reply is lost may have started, and its job shows", async () => {
+  await park(2);
+  const page = await openLetters();
+  await button(page, "Cancel…").click();
+  await button(page, "Cancel 2 orders").waitFor();
+  await page.route("**/v1/cancellations", (route) =>
+    route.request().method() === "POST" ? route.fetch().then(() => route.abort()) : route.continue(),
+  );
+  const listed = page.waitForRequest((it) => it.method() === "GET" && it.url().endsWith("/v1/cancellations"));
+  await button(page, "Cancel 2 orders").click();
+
+  await sees(page, "It may have started.");
+  assert.equal(await showing(page, FAILED), 0);
+  await listed;
+  await button(page, "Go back").click();
+  await jobRow(page, /Cancel.*2 of 2/).waitFor();
+});
+
+test("a job shows though its dialog was left before the reply came", async () => {
+  await park(3);
+  const page = await openLetters();
+  await button(page, "Cancel…").click();
+  await button(page, "Cancel 3 orders").waitFor();
+  await page.route("**/v1/cancellations", (route) =>
+    route.request().method() === "POST" ? route.fetch() : route.continue(),
+  );
+  // With the time of day held still, the list that is due every 20 s never comes.
+  await page.clock.setFixedTime(Date.now());
+  await button(page, "Cancel 3 orders").click();
+  await button(page, "Go back").click();
+
+  await jobRow(page, /Cancel.*3 of 3/).waitFor();
+});
+
+test("an order that was cancelled leaves the preview, and a replay of it says that it did nothing", async () => {
+  const [first, second] = await park(2);
+  const page = await openLetters();
+  await button(page, "Preview").click();
+  await link(page, first.id).click();
+  await button(page, "Replay…").click();
+  await cluster.run("dead-letters", "cancel", `payment~${first.customer}~${first.id}`);
+  await button(page, "Replay order").click();
+  await sees(page, "Nothing was replayed: the order is cancelled");
+
+  await page.goBack();
+  await link(page, second.id).waitFor();
+  assert.equal(await showing(page, first.id), 0);
+  assert.equal(await page.locator("dialog").count(), 0);
+  assert.equal((await cluster.ask("/v1/actions?limit=1")).actions[0].verb, "cancel");
+});
+
+test("refused captures are called unpaid, and can be dismissed but not cancelled", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  const order = { ...(await cluster.place("unpaid")), status: "confirmed", step: "done", charge: "failed" };
+  const causes = [{ service: "payment", reason: "provider_refused", count: 3 }];
+  await page.route("**/v1/dead-letters/causes", (route) => route.fulfill({ json: { total: 3, causes } }));
+  await page.route("**/v1/dismissals?dry_run=true", async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), matched: 3 } }),
+  );
+  await page.route("**/unpaid/orders?*", (route) => route.fulfill({ json: { orders: [order], next_cursor: null } }));
+  await link(page, "Dead letters").click();
+  await sees(page, "booked and not paid for");
+  assert.equal(await button(page, "Cancel…").count(), 0);
+  await button(page, "Dismiss…").click();
+  await button(page, "Dismiss 3 orders").click();
+  await jobRow(page, /Dismiss.*Provider refused.*Finished/).waitFor();
+  await inspect(page, "console-dismissed");
+
+  await page.goto(`${cluster.url(0)}/console#/orders/unpaid`);
+  await sees(page, "Confirmed, not paid");
+});
+
+test("while shards don't answer, a job keeps its last known state or is unknown", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  let list = { jobs: [], unanswered_shards: [0, 1, 2] };
+  await serveJobs(page, () => list);
+  await link(page, "Dead letters").click();
+  await sees(page, "The jobs are not known yet.");
+
+  const partly = { jobs: [{ ...JOB, unanswered_shards: [1] }], unanswered_shards: [1] };
+  list = partly;
+  await jobRow(page, /At least 4 of 9.*Unknown/).waitFor();
+  list = { jobs: [{ ...JOB, state: "finished", done: 9 }] };
+  await jobRow(page, /9 of 9 Finished/).waitFor();
+
+  list = { ...partly, jobs: [{ ...partly.jobs[0], id: "cancel_2", sequence: 2 }, ...partly.jobs] };
+  await page.clock.setFixedTime(Date.now() + 21_000);
+  await jobRow(page, /Unknown/).waitFor();
+  assert.equal(await jobRow(page, /9 of 9 Finished/).count(), 1);
+});
+
+test("a stop that got no decision is reported only while its job runs, and keeps the focus on the page", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  let job = JOB;
+  await serveJobs(page, () => ({ jobs: [job] }));
+  const detail = "A shard did not answer. Send it again, with the same Idempotency-Key if it has one.";
+  await page.route("**/stop", (route) => route.fulfill({ status: 503, json: { detail } }));
+  await link(page, "Dead letters").click();
+  await button(page, "Stop").click();
+  await sees(page, "A shard did not answer.");
+  assert.equal(await showing(page, "Idempotency-Key"), 0);
+
+  job = { ...JOB, state: "finished", done: 9 };
+  await jobRow(page, /Finished/).waitFor();
+  assert.equal(await showing(page, "A shard did not answer."), 0);
+  assert.equal(await page.evaluate(() => document.activeElement.id), "jobs");
+});
+
+test("the search shows the customer that it lists, and takes an id of dots calmly", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  await page.goto(`${cluster.url(0)}/console#/orders/unpaid`);
+  await page.getByLabel("Customer").fill("somebody-else");
+  await page.getByRole("heading", { name: "Orders of unpaid" }).waitFor();
+  await page.getByRole("row").nth(1).getByRole("link").click();
+  await sees(page, "Timeline");
+  assert.equal(await page.getByLabel("Customer").inputValue(), "unpaid");
+
+  await page.getByLabel("Order (optional)").fill(".");
+  await page.keyboard.press("Enter");
+  await sees(page, "only dots");
+});
+
+test("every view's tab is on a phone's screen, whatever the count of dead letters", async () => {
+  const page = await openConsole(browser, cluster, 0, PHONE);
+  const real = await cluster.status();
+  await page.route("**/v1/cluster", (route) =>
+    route.fulfill({ json: { ...real, backlog: { ...real.backlog, dead_letters: 11_400 } } }),
+  );
+  await sees(page, "11.4K");
+
+  const { x, width } = await link(page.getByRole("navigation"), "Orders").boundingBox();
+  assert.ok(x + width <= PHONE.viewport.width);
+});
+
+test("signing in twice starts one round of polling", async () => {
+  const page = await browser.open(cluster.url(0));
+  let rounds = 0;
+  await page.route("**/v1/topology", (route) => {
+    rounds++;
+    return route.continue();
+  });
+  await page.getByLabel("Operator's key").fill(cluster.file.operator_key);
+  await page.locator("form").evaluate((form) => [form.requestSubmit(), form.requestSubmit()]);
+  await sees(page, "Providers");
+
+  assert.equal(rounds, 1);
+});
+
+test("every reason for a dead letter has a metric and an alert", async () => {
+  const rejections = ["payment_declined", "out_of_stock", "undeliverable"];
+  const { detail } = await cluster.ask("/v1/dead-letters?reason=none");
+  const reasons = detail.match(/one of (.*)\./)[1].split(", ");
+  const alerts = readFileSync(new URL("../../deploy/alerts.yml", import.meta.url), "utf8");
+  const selectors = [...alerts.matchAll(/larkspur_dead_letters\{reason=~?"([^"]+)"/g)].map((match) => match[1]);
+  const scrapes = await Promise.all([0, 1, 2].map(async (n) => (await fetch(`${cluster.url(n)}/metrics`)).text()));
+
+  for (const reason of reasons.filter((each) => !rejections.includes(each))) {
+    assert.ok(scrapes.join().includes(`larkspur_dead_letters{reason="${reason}"`), reason);
+    assert.match(reason, new RegExp(`^(${selectors.join("|")})$`));
+  }
+});
+
+test("no page failed", () => assert.deepEqual(browser.errors, []));
