@@ -30,3 +30,15 @@ async def play_holds(trial: Trial) -> None:
             await client.act(trial.dice.choice(("replay", "replay", "cancel")), letter.customer, letter.order)
         await client.replay_all()
         await asyncio.sleep(10)
+    await _outlast_the_holds_of_shipped_orders(trial)
+
+
+async def _outlast_the_holds_of_shipped_orders(trial: Trial) -> None:
+    """No capture gets through until the holds have ended. The judge then wants each confirmed order charged, once."""
+    payment = trial.providers.payment
+    await payment.put("faults", [{"fault": "refuse", "operation": "capture"}])
+    await asyncio.sleep(OUTAGE_S)
+    await payment.put("faults", [])
+    await asyncio.sleep(DRAIN_S)
+    await trial.client.replay_all()
+    await asyncio.sleep(10)

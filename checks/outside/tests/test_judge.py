@@ -73,6 +73,7 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("D11", "'SIGKILL' reached", [Fault("SIGKILL", 4, 5, True, victims=[1], spared=[0]), unavailable(4.1)]),
     ("D12", "an order failed", [Fault("drain", 4, 5, True, planned="move"), unavailable(4.1), unavailable(4.2)]),
     ("D12", "an order failed", [Fault("roll", 4, 5, True, planned="restart"), unavailable(4.1), unavailable(4.2)]),
+    ("D13", "slow accepts", [Fault("restart", 4, 5, True, planned="restart"), unavailable(4.1, end=4.4)]),
     ("D13", "slow accepts", [Fault("drain", 4, 5, True, planned="move"), unavailable(4.1, end=4.4)]),
     ("D2", "two states", [read(1.1, "good", hold="none")]),
     ("D3", "ended early", [call("wait", 11.1, view("slow"), order="slow", after_version=1, wait_s=2)]),

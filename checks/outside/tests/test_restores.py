@@ -11,7 +11,7 @@ from outside.record import Fault, Record, Restore, Stock
 from .story import CONFIRMED, STUCK, call, entry, honest_record, read, view
 from .test_judge import judge
 
-UNCHECKED = STUCK | {"version": 5, "hold": "unknown", "charge": "unknown"}
+UNCHECKED = STUCK | {"version": 10, "hold": "unknown", "charge": "unknown"}
 
 
 def restored_record() -> Record:
@@ -19,7 +19,7 @@ def restored_record() -> Record:
     record.restores.append(Restore(40.5, 50))
     record.faults.append(Fault("all nodes restored", 49, 55, True, leaves_majority=False, restarts_all=True))
     record.calls += [read(47, "slow", replays=1, **CONFIRMED), read(52, "slow", **UNCHECKED)]
-    next(each for each in record.calls if each.kind == "audit").views[0] = view("slow", **CONFIRMED)
+    next(each for each in record.calls if each.kind == "audit").views[0] = view("slow", **CONFIRMED | {"version": 11})
     return record
 
 
@@ -64,8 +64,23 @@ class RestoreTest(unittest.TestCase):
 
     def test_a_status_from_before_the_copy_may_not_go_back(self) -> None:
         record = restored_record()
-        record.calls.append(read(53, "slow", **UNCHECKED | {"version": 6, "status": "pending"}))
+        record.calls.append(read(53, "slow", **UNCHECKED | {"version": 11, "status": "pending"}))
         self.assertIn("P6", broken(record))
+
+    def test_a_forgotten_version_may_not_be_undercut_or_used_again(self) -> None:
+        for version in (5, 9):
+            record = restored_record()
+            record.calls.append(read(51, "slow", **UNCHECKED | {"version": version}))
+            self.assertIn("went back across a restore", judge(without_the_forgotten(record)).stories["P6"][0])
+
+    def test_a_cancellation_that_a_provider_heard_of_may_not_be_forgotten(self) -> None:
+        record = restored_record()
+        record.calls.append(read(48, "slow", **STUCK | {"version": 10, "status": "cancelled"}))
+        stories = judge(without_the_forgotten(record)).stories
+        self.assertFalse(any("ended otherwise" in story for story in stories["P6"]))
+        record.ledger.append(entry("slow", "unbook", 48, executed=False, result="nothing"))
+        stories = judge(without_the_forgotten(record)).stories
+        self.assertTrue(any("ended otherwise" in story for story in stories["P6"]))
 
     def test_a_restore_that_met_too_few_endings_is_caught(self) -> None:
         stories = judge(without_the_forgotten(restored_record())).stories["C2"]

@@ -1,14 +1,17 @@
 """What a cluster is held to after all its nodes were put back to a copy.
 
-It may forget whatever it said between the copy and the restore, and the orders that it accepted then. For every other
-order, all that the providers did in that time still counts.
+It may forget the orders that it accepted between the copy and the restore. Every other order may go back to an earlier
+status for a while. Its version may not go back, it must end as it was said to, and all that the providers did counts.
 """
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 from dataclasses import replace
 
-from ..record import Call, Entry, Record, Restore
+from ..record import FINAL, Call, Entry, Probe, Record, Restore, View
+
+MARKS = ("unbooked", "released", "nothing")  # what a cancellation can leave with a provider
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -35,10 +38,33 @@ def without_the_forgotten(record: Record) -> Record:
     return replace(
         record,
         calls=calls,
+        probes=[*record.probes, *_judge_the_forgotten(record, lost)],
         ledger=[entry for entry in record.ledger if entry.order not in lost],
         letters=[letter for letter in record.letters if not forgotten(record.restores, letter.start, letter.end)],
         stock=[stock._replace(units=stock.units - reserved[stock.sku]) for stock in record.stock],
     )
+
+
+def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
+    """Holds each answer of a forgotten time against those that were asked for after its restore."""
+    sightings: dict[str, list[tuple[Call, View]]] = defaultdict(list)
+    for call in sorted(record.calls, key=lambda call: call.start):
+        for view in call.views:
+            sightings[view.id].append((call, view))
+    marked = {e.order for e in record.ledger if e.result in MARKS and forgotten(record.restores, e.at, e.at)}
+    for order in sightings.keys() - lost:
+        end = sightings[order][-1][1]
+        for restore in record.restores:
+            told = [view for call, view in sightings[order] if restore.copied_at < call.end < restore.restored_at]
+            later = [view for call, view in sightings[order] if call.start > restore.restored_at]
+            if not (told and later):
+                continue
+            was = max(told, key=lambda view: view.version)
+            rose = all(view.version > was.version or view == was for view in later)
+            yield Probe("P6", rose, f"its version went back across a restore: {was}, then {later[0]}")
+            # The providers are all that outlasts a restore, so a cancellation that none has heard of is lost.
+            if was.status in FINAL and (was.status != "cancelled" or order in marked):
+                yield Probe("P6", end.status == was.status, f"it ended otherwise after a restore: {was}, then {end}")
 
 
 def _unanswered(call: Call) -> Call:

@@ -130,12 +130,12 @@ def accept_p99_s(fault: Fault, verdicts: Verdicts) -> float:
     return percentile(verdicts.tallies[tally_name("accept ms", fault)], 0.99) / 1000
 
 
-def moves_slow_nobody(record: Record, verdicts: Verdicts) -> None:
+def plans_slow_nobody(record: Record, verdicts: Verdicts) -> None:
     for fault in record.faults:
-        if fault.planned == "move":
+        if fault.planned:
             p99_s = accept_p99_s(fault, verdicts)
             verdicts.expect("D13", p99_s < MOVING_P99_S, "slow accepts", p99_s, fault)
 
 
 CHECKS = (poison_stays_put, time_the_faults, tally_the_lookups, others_notice_nothing, plans_fail_no_order)
-CONCLUSIONS = (shards_return_soon, few_calls_are_repeated, moves_slow_nobody)
+CONCLUSIONS = (shards_return_soon, few_calls_are_repeated, plans_slow_nobody)

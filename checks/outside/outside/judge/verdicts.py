@@ -43,7 +43,7 @@ PROMISES = {
     "D10": "A failed node's customers wait for under 2 s",
     "D11": "Other customers notice nothing, also with the directory down",
     "D12": "No order fails twice in a planned move or a rolling restart",
-    "D13": "While replicas move, 99% of accepts take under 250 ms",
+    "D13": "In a move or a rolling restart, 99% of accepts take under 250 ms",
     "D14": "The feed has every order's events, in order and true",
     "D15": "Of two processes with one number, one stops and says why, and a lone one never does",
     "D16": "Nothing is reserved or booked on an expired hold, and a replay authorizes again",

@@ -153,6 +153,9 @@ final class Closing {
         List<Call> calls = world.backups.ofRememberedOrders(
                 world.providers.calls(),
                 Stream.concat(history.stream(), audit.stream()).toList());
+        failures.addAll(new AcrossRestores(world.plan, world.backups, world.providers.calls(), world.story)
+                .judge(Stream.concat(world.clients.history().stream(), audit.stream())
+                        .toList()));
         Evidence evidence = new Evidence(history, audit, calls);
         Excuses excuses = new Excuses(world.backups, world.clients.acceptedReplays());
         long share = world.plan.backlogLimit() / world.plan.shards();

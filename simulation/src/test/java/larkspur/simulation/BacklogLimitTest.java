@@ -10,10 +10,12 @@ import java.util.function.Consumer;
 import larkspur.directory.Berths;
 import larkspur.directory.Directory;
 import larkspur.load.v1.Exchange;
+import larkspur.platform.Buckets;
 import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both bounds of the limit, on 24 shards with payment down. {@link Closing} holds every run to the upper one. */
 class BacklogLimitTest {
@@ -39,6 +41,26 @@ class BacklogLimitTest {
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 6, 1);
             long reachable = LIMIT * (12L - down.size()) / 12;
             assertThat(beforeTheFirstRefusal(placings)).isBetween(reachable * 9 / 10, reachable);
+            down.forEach(world.fleet::startIfDead);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Allowance that a shard has borrowed is out of reach while it is down",
+            withExceptions = AssertionError.class)
+    void aBorrowerThatIsDownLeavesTheOtherShardsTheirShares() {
+        run(6, world -> {
+            sell(world, SECONDS_TO_FILL, 1);
+            world.providers.put(PAYMENT, "faults", "[]");
+            world.simulation.runFor(Duration.ofMinutes(2));
+            world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            int borrower = Buckets.shardOf(Buckets.of(world.shoppers.customers().getFirst()), SHARDS);
+            List<Integer> down = Berths.nodesOf(world.fleet.newestMap().berth(world.plan.groupOf("intake", borrower)));
+            down.forEach(world.fleet.cluster()::kill);
+
+            assertThat(beforeTheFirstRefusal(sell(world, 4 * SECONDS_TO_FILL, 0)))
+                    .isGreaterThan(LIMIT / 2 * 9 / 10);
             down.forEach(world.fleet::startIfDead);
         });
     }

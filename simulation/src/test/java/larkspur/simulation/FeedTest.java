@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import larkspur.feed.Feed;
 import larkspur.feed.Sink;
+import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
 import larkspur.load.v1.Exchange;
@@ -141,6 +142,26 @@ class FeedTest {
             shop.idle(30);
 
             assertThat(shop.get("/v1/cluster").at("/feed/events").asLong()).isLessThanOrEqualTo(5);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "After a restore an ordersequence can name another event",
+            withExceptions = AssertionError.class)
+    void aConsumerHearsWhatBecomesOfAnOrderAfterARestore() {
+        withFeed((shop, topic) -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy beforeItSticks = shop.world.backups.take();
+            shop.idle(30);
+            shop.world.backups.restore(beforeItSticks, shop::heal);
+            shop.awaitNodes();
+            drain(shop);
+
+            assertThat(topic.eventsOf(order))
+                    .extracting(FeedEvent::getKind)
+                    .contains(FeedEvent.Kind.PAYMENT_AUTHORIZED);
         });
     }
 

@@ -45,6 +45,7 @@ import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The example beside the four real services, on three simulated nodes with the real runtime and Raft. */
 class LoyaltyTest {
@@ -92,6 +93,27 @@ class LoyaltyTest {
         }
         place("ada", "after");
         simulation.runFor(MINUTE);
+
+        assertThat(points("ada")).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A new subscriber misses the events of its roll-out", withExceptions = AssertionError.class)
+    void itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut() {
+        released = false;
+        NODES.forEach(cluster::start);
+        simulation.runFor(MINUTE);
+
+        released = true;
+        for (int node : NODES.reversed()) {
+            if (node == 0) {
+                place("ada", "during");
+                simulation.runFor(MINUTE);
+            }
+            cluster.kill(node);
+            cluster.start(node);
+            simulation.runFor(MINUTE);
+        }
 
         assertThat(points("ada")).isEqualTo(10);
     }

@@ -1,0 +1,35 @@
+# Bug 29: ways in which events go missing
+
+**Found by** a model that read the manual and the journal for broken promises. Its parts were only reasoned. The first three were reproduced on the simulated cluster.
+
+## One node's `--feed off` discarded its shards' events: fixed
+
+**Cause.** Whichever node led a shard applied its own option, and a failover was enough to give it the lead.
+
+**Fix.** Nodes tell their peers what they were given, and a shard's feed goes off only when all of its nodes say so. Until then the node with `off` keeps the events, and `status` names it.
+
+**Test.** `FeedTest.oneNodeWithoutTheOptionOrWithOffKeepsItsShardsEventsAndSaysSo`.
+
+**Cost.** The feed can't be turned off in a shard while one of its nodes is down.
+
+## After a restore an `ordersequence` can name another event: open
+
+An order that stuck after the copy had `order.stuck` as its second event. After the restore it was authorized, which became its second event too, and a consumer skipped that.
+
+| Considered | Why not |
+|---|---|
+| Let the numbers jump after a cold start, as versions do | A restart looks like a restore, so every restart of all nodes would leave gaps, which the manual rules out. And a restored order that ends as it did before would tell `payment.captured` twice, where today the repeat is skipped |
+| Have consumers go by `data.version` | The same second telling |
+| Read the topic's end after a cold start, and go on from each order's last number | It would be right. It needs the right to read the topic, a consumer in the node, and the feed to wait for Kafka. Not tried |
+
+`FeedTest.aConsumerHearsWhatBecomesOfAnOrderAfterARestore` is expected to fail.
+
+## A new subscriber misses the events of its roll-out: open
+
+A leader of the old release knows of no such subscriber, and deletes each event once the others have it. The old release can't be taught otherwise by the new one, so a fix is for
+later roll-outs: the subscriptions would be committed in the store, and a leader would keep events for one that it doesn't run. There was no time for it. It touches only those who add a service of their own.
+`LoyaltyTest.itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut` is expected to fail.
+
+## A restored sender's events are dropped as repeats
+
+This is one service restored alone, which bug 37 covers.
