@@ -119,6 +119,7 @@ class BadOrdersTest {
         Shop.run(PLAN, limiter, shop -> {
             sell(shop, 8, _ -> false);
             assertChargedWithin(slack * AT_ONCE_MICROS, shop, sell(shop, 25, order -> order < throttled));
+            sell(shop, 15, _ -> false);
             assertThat(shop.backlog("stuck")).isEqualTo(operation.equals("capture") ? 0 : throttled);
             limiter.lifted = true;
         });

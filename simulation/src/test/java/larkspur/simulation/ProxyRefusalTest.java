@@ -3,6 +3,8 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
+import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
@@ -12,6 +14,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Refusals that don't name the call's key: a proxy's, or those of an adapter that never does. */
 class ProxyRefusalTest {
@@ -116,6 +119,35 @@ class ProxyRefusalTest {
             assertThat(shop.backlog("stuck")).isZero();
             assertThat(shop.world.providers.get(Provider.PAYMENT, "stats").getFirst())
                     .contains("\"collapses\":0");
+        });
+    }
+
+    /** As nginx's {@code limit_req} with no burst. Its default status is 503. */
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503})
+    void ordersGetThroughALimiterThatSpacesRequests(int status) {
+        Plant limiter = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                long[] freeAt = {loop.nanoTime()};
+                return (request, timeout, callback) -> {
+                    String path = request.path();
+                    boolean limited = !path.equals("/v1/reserve") && !path.equals("/v1/book");
+                    if (limited && loop.nanoTime() - freeAt[0] < 0) {
+                        loop.execute(() -> callback.accept(bare(status)));
+                    } else {
+                        freeAt[0] = limited ? loop.nanoTime() + 20_000_000 : freeAt[0];
+                        client.send(request, timeout, callback);
+                    }
+                };
+            }
+        };
+        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), Shop.ORDERS_A_SECOND + 1);
+        Shop.run(plan, limiter, shop -> {
+            shop.world.providers.put(Provider.WAREHOUSE, "settings", "{'latency_ms':{'book':{'p50':120,'p99':700}}}");
+            List<Exchange> orders = shop.sell(1);
+            shop.idle(status == 429 ? 60 : 300);
+            assertThat(shop.read(orders)).extracting(SeenOrder::getCharge).containsOnly("charged");
         });
     }
 

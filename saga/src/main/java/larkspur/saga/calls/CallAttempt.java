@@ -108,6 +108,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         if (answer instanceof Provider.Invalid(String error, boolean inDoubt) && inDoubt && store.isCurrent()) {
             // Only a closed key shows that it was the provider that turned the call down.
             task.call = task.call.withDoubt(true);
+            permit.countLookup();
             close(() -> {
                 task.call = task.call.withNextKey();
                 end(new Provider.Invalid(error, false), false);
@@ -121,14 +122,25 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void resolve(Optional<Verdict> inherited) {
         if (inherited.isPresent() || !store.isCurrent()) {
             leave(Result.UNUSED, () -> decide(inherited.orElseThrow(), false));
+        } else if (mayMeetALimiter()) {
+            close(() -> {
+                dispatcher.handover().answered(task.place.number(), new Provider.Blocked());
+                task.call = task.call.withNextKey();
+                leave(Result.LOOKED_UP, () -> dispatcher.closed(task));
+            });
         } else {
+            permit.countLookup();
             close(() -> goOnWith(task.call.withNextKey()));
         }
     }
 
+    /** A rate limiter that spaces requests would pass the look-up and refuse a call right behind it, every time, and not always with 429. */
+    private boolean mayMeetALimiter() {
+        return task.throttles > 0 || task.retryLane != null;
+    }
+
     private void close(Runnable ifNotExecuted) {
         stage = Stage.SENT;
-        permit.countLookup();
         permit.sent();
         outlet.provider().close(task.subject, task.call, answer -> {
             if (answer instanceof Provider.Blocked && store.isCurrent()) {

@@ -27,6 +27,12 @@ public final class Dispatcher {
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int ABANDONS_AT_A_TIME = 200;
 
+    /** Between a look-up and its call. A limiter of one request a second is passed in the end, and a budget is overrun by little. */
+    private static final long LEAST_PAUSE_MILLIS = 100;
+
+    private static final long LONGEST_PAUSE_MILLIS = 1700;
+    private static final int FAILING_PER_PAUSE = 16;
+
     /** As long as the first back-off. */
     private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
 
@@ -197,9 +203,19 @@ public final class Dispatcher {
             putBack(task);
         } else {
             land(task);
-            long jittered = wait * Backoff.of(task.subject.key()).firstWaitMillis() / 1000;
-            waitIn(task.retryLane == null ? Lane.SECOND : task.retryLane, task, jittered);
+            waitIn(task.retryLane == null ? Lane.SECOND : task.retryLane, task, jittered(task, wait));
         }
+    }
+
+    /** A task in flight has had its key closed. Its call follows after a pause, which grows for as long as it has no luck. */
+    void closed(Task task) {
+        land(task);
+        long pause = Math.clamp(failingMillis(task) / FAILING_PER_PAUSE, LEAST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+        waitIn(Lane.SECOND, task, jittered(task, Math.max(pause, Gate.waitMillisAfter(task.throttles))));
+    }
+
+    private static long jittered(Task task, long millis) {
+        return millis * Backoff.of(task.subject.key()).firstWaitMillis() / 1000;
     }
 
     /** A task that has landed could not go on, through no fault of its provider. */

@@ -238,7 +238,7 @@ public final class AdaptiveGate implements Gate {
                 Result result = reported == Result.THROTTLED && singlesOut(throttles + 1) ? Result.FAILED : reported;
                 retries.settle(lane, result);
 
-                if ((probe || lane == Lane.RETRY) && result != Result.UNUSED) {
+                if ((probe || lane == Lane.RETRY) && result != Result.UNUSED && result != Result.LOOKED_UP) {
                     failedInARow = result == Result.FAILED ? failedInARow + 1 : 0;
                     lastFailedSentAt = result == Result.FAILED ? Math.max(lastFailedSentAt, sentAt) : lastFailedSentAt;
                 }
@@ -261,6 +261,7 @@ public final class AdaptiveGate implements Gate {
                             watch.ignore();
                         }
                     }
+                    case LOOKED_UP -> silence.unsent(watch);
                     case UNUSED -> {
                         rate.refund(slot, requests);
                         silence.unsent(watch);

@@ -51,6 +51,8 @@ public interface Gate {
         THROTTLED,
         /** It refused, erred, was unreadable or did not answer in time. */
         FAILED,
+        /** Only a look-up was made. It took some of the provider's capacity, and says nothing of the operation. */
+        LOOKED_UP,
         /** The permit was not used. */
         UNUSED
     }

@@ -34,7 +34,7 @@ final class RetryShare {
                 switch (result) {
                     case ANSWERED -> retry ? PER_RETRY_ANSWER : PER_FIRST_ANSWER;
                     case THROTTLED, UNUSED -> retry ? 1 : 0;
-                    case FAILED -> 0;
+                    case FAILED, LOOKED_UP -> 0;
                 });
     }
 
