@@ -21,6 +21,9 @@ public record Ledger(String order, List<Verdict> verdicts) {
      */
     public static final int TRIES_BEFORE_CANCELLING_VOID = 1_000_000;
 
+    /** The same for the void that marks a capture as dismissed. */
+    public static final int TRIES_BEFORE_DISMISSING_VOID = 2_000_000;
+
     /** What a step does to the world, in the providers' words. */
     public enum Effect {
         HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
@@ -138,8 +141,20 @@ public record Ledger(String order, List<Verdict> verdicts) {
         return isCancelled() || (isRenewalDeclined() && !wasConfirmed());
     }
 
+    /** Whether an operator has given its capture up, and so may have collected the money by other means. */
+    public boolean isDismissed() {
+        return capture().isEmpty()
+                && latest(verdict -> triesOfVoid(verdict) > TRIES_BEFORE_DISMISSING_VOID)
+                        .isPresent();
+    }
+
     private boolean isCancellingVoid(Verdict verdict) {
-        return CallKey.parse(verdict.getKey(), order, Operation.VOID).tries() > TRIES_BEFORE_CANCELLING_VOID;
+        return triesOfVoid(verdict) > TRIES_BEFORE_CANCELLING_VOID
+                && triesOfVoid(verdict) <= TRIES_BEFORE_DISMISSING_VOID;
+    }
+
+    private int triesOfVoid(Verdict verdict) {
+        return CallKey.parse(verdict.getKey(), order, Operation.VOID).tries();
     }
 
     private boolean isBefore(Verdict authorization, CallKey key) {

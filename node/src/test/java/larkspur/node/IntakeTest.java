@@ -104,6 +104,21 @@ class IntakeTest {
     }
 
     @Test
+    void aFinishedOrderKeepsItsVersionThroughADeadLetterThatShowsNothing() {
+        Order order = bench.place("key");
+        bench.payment.abandon(false);
+        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.deliverAll();
+        Order finished = bench.read(order);
+        bench.payment.refuse("400");
+        bench.deliverAll();
+        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.payment.answer("nothing");
+
+        assertThat(bench.read(order)).isEqualTo(finished);
+    }
+
+    @Test
     void aNextAttemptThatHasPassedIsNotShown() {
         Order order = bench.place("key");
         bench.deliverAll();

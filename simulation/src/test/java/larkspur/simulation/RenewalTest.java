@@ -248,6 +248,40 @@ class RenewalTest {
                 .allMatch(failure -> failure.startsWith("P16"));
     }
 
+    /** The operator may have collected the money by other means. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refuse book", "refuse capture", ""})
+    void aReplayAfterARestoreDoesNotChargeAnOrderThatWasDismissedSinceTheCopy(String faultInCopy) {
+        List<String> letters = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+                    setHoldLifetime(shop, 30);
+                    shop.fail(faultInCopy.isEmpty() ? "refuse capture" : faultInCopy);
+                    SeenOrder order = shop.place(1).getFirst().getOrders(0);
+                    shop.idle(1);
+                    Backups.Copy early = shop.world.backups.take();
+                    shop.fail("refuse capture");
+                    shop.idle(35);
+                    shop.heal();
+                    setHoldLifetime(shop, 0);
+                    shop.idle(SETTLING_SECONDS);
+                    Backups.Copy copy = faultInCopy.isEmpty() ? shop.world.backups.take() : early;
+                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(202);
+                    shop.idle(5);
+                    restore(shop, copy);
+                    shop.idle(SETTLING_SECONDS);
+                    replay(shop, order);
+                    replay(shop, order);
+
+                    assertThat(shop.executed()).doesNotContain("capture");
+                    List<String> errors = shop.get(Operators.DEAD_LETTERS).findValuesAsString("error");
+                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(202);
+                    shop.awaitRest();
+                    return errors;
+                });
+
+        assertThat(letters).singleElement().asString().contains("dismiss it again");
+    }
+
     /** Leaves an order with a dead letter and an expired hold. */
     private static SeenOrder strand(Shop shop, Origin origin) {
         setHoldLifetime(shop, 30);

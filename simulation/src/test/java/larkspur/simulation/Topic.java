@@ -74,7 +74,10 @@ final class Topic implements Plant {
                     .filter(event -> event.getKind() == FeedEvent.Kind.ORDER_REPLAYED)
                     .count();
             if (!story.matches("order_placed" + ending(order))
-                    || replays != order.getReplays()
+                    // The replay of a confirmed order's capture is counted, but changes no status.
+                    || (order.getStatus().equals("confirmed")
+                            ? replays > order.getReplays()
+                            : replays != order.getReplays())
                     || events.getFirst().getTotal() != order.getTotal()
                     || events.getLast().getVersion() > order.getVersion()) {
                 differences.add("The topic tells '" + story + "' of " + order);

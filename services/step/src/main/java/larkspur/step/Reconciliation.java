@@ -27,6 +27,9 @@ final class Reconciliation {
     /** This undo was to make way for a new hold. That hold exists, or the old one has been captured. */
     record Overtaken() implements Finding {}
 
+    /** An operator has given up the capture that this call leads to. */
+    record Dismissed() implements Finding {}
+
     private final Effect effect;
     private final Ledger ledger;
     private final long now;
@@ -45,6 +48,13 @@ final class Reconciliation {
     /** @param ended whether the step has heard that the order has ended */
     Finding of(Call call, boolean ended) {
         CallRequest request = CallRequest.in(call);
+        if (confirmed && call.operation() != effect.undo && ledger.isDismissed()) {
+            return new Dismissed();
+        }
+        if (confirmed && ended && call.operation() == effect.undo) {
+            // The mark of a dismissal, which is aimed at no hold.
+            return new Due(request);
+        }
         if (call.operation() == effect.operation) {
             return effect == Effect.HOLD ? authorization(call, request) : warehouseCall(request);
         }

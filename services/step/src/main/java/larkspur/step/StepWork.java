@@ -155,19 +155,15 @@ public final class StepWork {
         }
         switch (finding) {
             case Reconciliation.Due(CallRequest request)
-            when !request.isWhole(operation, step.subject) -> {
-                // Its key has been closed, and a replay can do no more than look it up again.
-                Call lost = call.withKey(CallKey.after(step.tries.of(operation)))
-                        .withDoubt(false)
-                        .asOf(step.tx.incarnation());
-                step.behind = true;
-                String error = "what its " + operation.word() + " must say has been lost; ";
-                if (forward) {
-                    park(lost, Reason.PROCESSING_ERROR, error + "cancel the order");
-                } else {
-                    replaying().refuse(lost, error + "settle it with the provider");
-                }
-            }
+            when !request.isWhole(operation, step.subject) ->
+                giveUp(
+                        call,
+                        "what its " + operation.word() + " must say has been lost; "
+                                + (forward ? "cancel the order" : "settle it with the provider"));
+            case Reconciliation.Dismissed _ ->
+                giveUp(
+                        call,
+                        "its capture was dismissed after the copy that the nodes were restored from; dismiss it again");
             case Reconciliation.Due(CallRequest request) -> {
                 step.amend(
                         step.existing().phase(),
@@ -186,6 +182,20 @@ public final class StepWork {
             case Reconciliation.Overtaken _ -> new Undoing(step).undone(call, false);
         }
         return Optional.empty();
+    }
+
+    /** The call's key has been closed, and a replay can do no more than look it up again. */
+    private void giveUp(Call call, String error) {
+        Operation operation = Operation.of(call);
+        Call next = call.withKey(CallKey.after(step.tries.of(operation)))
+                .withDoubt(false)
+                .asOf(step.tx.incarnation());
+        step.behind = true;
+        if (operation == step.rules.effect().operation) {
+            park(next, Reason.PROCESSING_ERROR, error);
+        } else {
+            replaying().refuse(next, error);
+        }
     }
 
     void expire(Call call) {

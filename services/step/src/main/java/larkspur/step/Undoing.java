@@ -1,6 +1,7 @@
 package larkspur.step;
 
 import larkspur.events.Ledger;
+import larkspur.events.Operation;
 import larkspur.rules.Call;
 import larkspur.rules.CallKey;
 import larkspur.step.v1.StepRow.Phase;
@@ -44,7 +45,11 @@ record Undoing(OpenStep step) {
         boolean waits = step.hold.confirmed()
                 ? current.refused() != null || step.isIn(Phase.PARKED)
                 : current.refused() != null && step.hasEnded();
-        if (waits) {
+        if (waits && step.hold.confirmed()) {
+            // The money may be collected by other means, so no replay after a restore must charge the card.
+            step.tries = step.tries.atLeast(Operation.VOID, Ledger.TRIES_BEFORE_DISMISSING_VOID);
+            mark();
+        } else if (waits) {
             if (step.isIn(Phase.FOLLOWING_UP)) {
                 step.rules.dismissed().ifPresent(event -> step.publish(step.replay, event));
             }
@@ -64,12 +69,17 @@ record Undoing(OpenStep step) {
     /** Nothing waits for the mark, so that a cancellation frees the card and the goods even while one provider is down. */
     private void finishUndo(boolean mark, int inReplay) {
         if (mark) {
-            step.callUndo(CallKey.after(step.tries.forward()));
-            step.enter(Phase.MARKING, null);
+            mark();
         } else if (step.state != null) {
             step.remove();
         }
         announceUndone(inReplay);
+    }
+
+    /** The undo names a key that has never been used. */
+    private void mark() {
+        step.callUndo(CallKey.after(step.tries.forward()));
+        step.enter(Phase.MARKING, null);
     }
 
     private void undoFinally(CallKey key) {

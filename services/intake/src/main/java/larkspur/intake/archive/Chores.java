@@ -101,7 +101,8 @@ public final class Chores {
         for (Copy copy : shelved.getCopiesList()) {
             OrderRow row = Tables.ORDERS.get(tx, copy.getKey());
             boolean inSlot = tx.getIfInSlot(StoredOrder.layout(), tx.subject(copy.getKey())) != null;
-            if (row != null && row.getVersion() == copy.getVersion() && !inSlot) {
+            // A dead letter doesn't change the version.
+            if (row != null && row.getVersion() == copy.getVersion() && row.getLettersCount() == 0 && !inSlot) {
                 Tables.ORDERS.delete(tx, copy.getKey());
                 ClientKeys.retire(tx, new OrderRef(copy.getKey()), row.getKeyDigest(), shelved.getUsualAgeMillis());
             }

@@ -112,6 +112,11 @@ final class OrderState implements Cloneable {
         return unchargedIn == changedIn;
     }
 
+    /** Its money is where it will stay. It may still get a dead letter, but readers see nothing of that. */
+    boolean isSettled() {
+        return isFinal() && (status == Status.CONFIRMED ? charge == Charge.CHARGED : hold == Hold.NONE);
+    }
+
     boolean isRenewing() {
         return renewal != null;
     }

@@ -22,7 +22,9 @@ final class Overdue {
         OrderState state = order.state();
         long now = order.tx().wallMillis();
         return LongStream.of(
-                        state.hasHoldThatMayLapse() ? state.holdExpiresAt - now : 0,
+                        state.hasHoldThatMayLapse()
+                                ? state.holdExpiresAt - order.tx().providerMillis()
+                                : 0,
                         state.nextAttemptAt - now,
                         state.isMoving() ? state.countedAt + LONGEST_SILENCE_MILLIS - now : 0)
                 .filter(millis -> millis > 0)

@@ -98,7 +98,7 @@ public final class Reconciler {
     }
 
     static Hold shownHold(OrderState state) {
-        return state.unverified && !(state.isFinal() && state.hold == Hold.NONE) ? Hold.UNKNOWN : state.hold;
+        return state.unverified && !state.isSettled() ? Hold.UNKNOWN : state.hold;
     }
 
     static Charge shownCharge(OrderState state) {

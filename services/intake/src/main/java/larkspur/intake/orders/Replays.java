@@ -53,7 +53,9 @@ final class Replays {
         boolean renew = mayRenew && !Reconciler.isBehind(order) && needsRenewal(order, letters.values(), own);
         order.change(state -> {
             DeadLetters.removeAll(order, state);
-            History.add(state, state.step, Outcome.REPLAYED, order.age());
+            if (!state.isSettled()) {
+                History.add(state, state.step, Outcome.REPLAYED, order.age());
+            }
             state.dismissed &= !letters.containsKey(Step.PAYMENT);
             if (stuck) {
                 state.status = Status.REPLAYING;
@@ -62,7 +64,10 @@ final class Replays {
                 state.mayRenew =
                         mayRenew && (state.step != Step.PAYMENT || state.reconciled || Reconciler.isBehind(order));
                 Attempts.restart(order.tx(), state);
-            } else if (asked && state.status == Status.CONFIRMED && letters.containsKey(Step.PAYMENT)) {
+            } else if (asked
+                    && state.status == Status.CONFIRMED
+                    && !state.isSettled()
+                    && letters.containsKey(Step.PAYMENT)) {
                 // Payment makes one hold in each replay, should the capture find the last one gone.
                 state.replays++;
             }

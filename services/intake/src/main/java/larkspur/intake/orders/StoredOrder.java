@@ -124,6 +124,8 @@ public final class StoredOrder {
     void change(Consumer<OrderState> change) {
         Backlogs.Tally tally = state.tally();
         boolean wasFinished = state.isFinished();
+        boolean wasSettled = state.isSettled();
+        int entries = state.history.length;
         OrderState before = state;
         // The feed compares the two states. Otherwise the transaction's own copy will do.
         if (written || before.feedEvents > 0) {
@@ -133,8 +135,13 @@ public final class StoredOrder {
         // An old copy of a replaying order may predate its cancellation, and a renewal would then revive it.
         state.mayRenew &= state.changedIn == tx.incarnation();
         change.accept(state);
-        state.version++;
-        if (!wasFinished && state.changedIn != tx.incarnation()) {
+        // A finished order is not looked at after a restore, so a version that showed nothing new would be seen to
+        // fall.
+        boolean shows = !wasSettled || state.history.length != entries;
+        if (shows) {
+            state.version++;
+        }
+        if (shows && !wasFinished && state.changedIn != tx.incarnation()) {
             // The state may be an old copy, whose next versions readers have already seen. No order changes once a
             // millisecond for long, so the time of day is above all of them, also if the copy was restored before.
             state.version = Math.max(state.version, tx.wallMillis());
