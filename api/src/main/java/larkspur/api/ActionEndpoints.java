@@ -40,8 +40,11 @@ final class ActionEndpoints {
         return all.stream()
                 .sorted(Comparator.comparingLong(Action::getSequence).reversed())
                 .filter(action -> !action.hasJob()
-                        || shown.add(
-                                action.toBuilder().clearAt().clearSequence().build()))
+                        || shown.add(action.toBuilder()
+                                .clearAt()
+                                .clearSequence()
+                                .clearDisplacedJob()
+                                .build()))
                 .limit(limit)
                 .toList();
     }

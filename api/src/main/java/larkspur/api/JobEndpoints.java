@@ -57,16 +57,33 @@ final class JobEndpoints {
     }
 
     Runnable list(Call call) {
-        return () -> WholeJob.gather(
-                shards,
-                Request.newBuilder().setReadJobs(""),
-                (found, heard) -> call.ok(json -> {
-                    List<WholeJob> jobs = found.stream()
-                            .filter(job -> job.spec().getVerb() == verb)
-                            .toList();
-                    Json.objects(json, "jobs", jobs, (out, job) -> job.write(out, heard));
-                    Json.numbers(json, "unanswered_shards", heard.unanswered());
-                }));
+        Request.Builder latest = Request.newBuilder().setReadJobs("");
+        return () -> WholeJob.gather(shards, latest, (found, heard) -> {
+            // A job may be among one shard's latest hundred, and not among another's that has done its part.
+            List<String> partial = ofThisVerb(found).stream()
+                    .filter(job -> heard.answered().anyMatch(job::lacks))
+                    .map(job -> job.spec().getId())
+                    .toList();
+            if (partial.isEmpty()) {
+                answerList(call, found, heard);
+            } else {
+                WholeJob.gather(
+                        shards,
+                        latest.addAllOlderJobs(partial),
+                        (whole, heardAgain) -> answerList(call, whole, heardAgain));
+            }
+        });
+    }
+
+    private void answerList(Call call, List<WholeJob> found, Shards.Heard heard) {
+        call.ok(json -> {
+            Json.objects(json, "jobs", ofThisVerb(found), (out, job) -> job.write(out, heard));
+            Json.numbers(json, "unanswered_shards", heard.unanswered());
+        });
+    }
+
+    private List<WholeJob> ofThisVerb(List<WholeJob> jobs) {
+        return jobs.stream().filter(job -> job.spec().getVerb() == verb).toList();
     }
 
     Runnable read(Call call) {

@@ -75,6 +75,27 @@ class OperatorActionsTest {
     }
 
     @Test
+    void aJobIsWholeThoughSomeShardsHaveHadAHundredSince() {
+        stickOneInEachShard();
+        String job = String.valueOf(
+                post("/v1/cancellations", "{}", "first").headers().get("location"));
+        idle(5);
+        List<Integer> away = killShardZero();
+        for (int later = 0; later < 100; later++) {
+            post("/v1/replays", "{}", "later-" + later);
+        }
+        revive(away);
+        List<String> later = stickOneInEachShard();
+
+        assertThat(get("/v1/cancellations").get("jobs")).containsExactly(get(job));
+        assertThat(get(job).get("state").asString()).isEqualTo("finished");
+        assertThat(get(job).get("done").asInt()).isEqualTo(SHARDS);
+        post("/v1/cancellations", "{}", "first");
+        idle(5);
+        assertThat(later).map(this::statusOf).containsOnly("stuck");
+    }
+
+    @Test
     void aRepeatedCancellationIsNotCalledAFailure() {
         String order = stickOneInEachShard().getFirst();
         post(order + "/cancel", "", "k");
@@ -169,6 +190,14 @@ class OperatorActionsTest {
 
     /** Returns the job's path. */
     private String startWithoutShardZero() {
+        List<Integer> away = killShardZero();
+        HttpResponse half = post("/v1/cancellations", "{}", "k");
+        assertThat(half.status()).isEqualTo(503);
+        revive(away);
+        return String.valueOf(half.headers().get("location"));
+    }
+
+    private List<Integer> killShardZero() {
         List<Integer> away = get("/v1/topology")
                 .at("/shards/0/nodes")
                 .valueStream()
@@ -181,11 +210,12 @@ class OperatorActionsTest {
                 .orElseThrow();
         away.forEach(world.fleet.cluster()::kill);
         idle(5);
-        HttpResponse half = post("/v1/cancellations", "{}", "k");
-        assertThat(half.status()).isEqualTo(503);
-        away.forEach(world.fleet::startIfDead);
+        return away;
+    }
+
+    private void revive(List<Integer> nodes) {
+        nodes.forEach(world.fleet::startIfDead);
         awaitNodes();
-        return String.valueOf(half.headers().get("location"));
     }
 
     /** Returns the orders' paths, by shard. */

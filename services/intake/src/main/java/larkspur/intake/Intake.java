@@ -183,7 +183,7 @@ public final class Intake implements Answerer<Request, Reply> {
                 Reply.newBuilder().setCauses(DeadLetters.causes(tx, request.getCountDeadLetters()));
             case START_JOB -> BulkJobs.start(tx, request);
             case STOP_JOB -> BulkJobs.stop(tx, request.getStopJob());
-            case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs());
+            case READ_JOBS -> BulkJobs.read(tx, request.getReadJobs(), request.getOlderJobsList());
             case READ_ACTIONS -> Reply.newBuilder().setActions(ActionLog.latest(tx, request.getReadActions()));
             case READ_BACKLOG ->
                 Reply.newBuilder()

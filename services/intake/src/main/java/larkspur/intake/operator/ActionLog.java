@@ -2,19 +2,24 @@ package larkspur.intake.operator;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UInt64Value;
+import java.util.Optional;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
 import larkspur.intake.v1.ActionOrBuilder;
 import larkspur.intake.v1.Actions;
+import larkspur.intake.v1.Job;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
 
-/** The latest things that operators did in a shard, each committed with its effect. */
+/** The latest things that operators did in a shard, each committed with its effect. It also keeps the jobs that have left the job book, since another shard may still be running them. */
 public final class ActionLog {
     private static final long KEPT = 100_000;
 
     /** More than a shard gets while one request is being sent again. */
     private static final int SEARCHED_FOR_A_KEY = 1000;
+
+    /** Displaced jobs lie under this byte, and actions after it. */
+    private static final ByteString DISPLACED = Bytes.ofByte(0);
 
     private ActionLog() {}
 
@@ -29,9 +34,27 @@ public final class ActionLog {
         Tables.ACTIONS.insert(
                 tx, newestFirst(number), action.setAt(tx.wallMillis()).build());
         if (number > KEPT) {
-            Tables.ACTIONS.delete(tx, newestFirst(number - KEPT));
+            ByteString oldest = newestFirst(number - KEPT);
+            String displaced = Tables.ACTIONS.getOrEmpty(tx, oldest).getDisplacedJob();
+            if (!displaced.isEmpty()) {
+                Tables.ACTIONS.delete(tx, keyOfDisplaced(displaced));
+            }
+            Tables.ACTIONS.delete(tx, oldest);
         }
         return action.getSequence();
+    }
+
+    /** Keeps a job for as long as the action that displaces it. */
+    static void keep(Transaction tx, Job job, Action.Builder displacing) {
+        displacing.setDisplacedJob(job.getSpec().getId());
+        Tables.ACTIONS.put(
+                tx,
+                keyOfDisplaced(job.getSpec().getId()),
+                Action.newBuilder().setDisplacedPart(job).build());
+    }
+
+    static Optional<Job> displaced(Transaction tx, String id) {
+        return Optional.ofNullable(Tables.ACTIONS.get(tx, keyOfDisplaced(id))).map(Action::getDisplacedPart);
     }
 
     /** Whether the request with this action's key has been carried out. */
@@ -48,7 +71,7 @@ public final class ActionLog {
         Tables.ACTIONS.scan(
                 tx,
                 ByteString.EMPTY,
-                ByteString.EMPTY,
+                Bytes.after(DISPLACED),
                 (_, action) -> actions.addActions(withSequence(action)).getActionsCount() < limit);
         return actions;
     }
@@ -58,6 +81,10 @@ public final class ActionLog {
         return action.getSequence() != 0
                 ? action
                 : action.toBuilder().setSequence(action.getAt()).build();
+    }
+
+    private static ByteString keyOfDisplaced(String id) {
+        return DISPLACED.concat(ByteString.copyFromUtf8(id));
     }
 
     private static ByteString newestFirst(long number) {

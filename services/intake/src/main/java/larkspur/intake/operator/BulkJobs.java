@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.Interventions;
@@ -62,13 +63,14 @@ public final class BulkJobs {
     public static Reply.Builder start(Transaction tx, Request request) {
         StartJob spec = request.getStartJob();
         JobBook.Builder book = book(tx).toBuilder();
-        if (indexOf(book, spec.getId()).isEmpty()) {
+        if (indexOf(book, spec.getId()).isEmpty()
+                && ActionLog.displaced(tx, spec.getId()).isEmpty()) {
+            boolean stopped = request.getJobStopped();
+            Action.Builder action = Action.newBuilder()
+                    .setVerb(stopped ? Verb.STOP : spec.getVerb())
+                    .setJob(spec);
             if (book.getEntriesCount() >= KEPT) {
-                // Jobs pile up if a script starts them during an outage. Then the oldest goes although it is running.
-                book.removeEntries(IntStream.range(0, book.getEntriesCount())
-                        .filter(index -> !isRunning(book.getEntries(index)))
-                        .findFirst()
-                        .orElse(0));
+                ActionLog.keep(tx, removeOldest(book), action);
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
             long lastNumber = LetterNumbers.last(tx);
@@ -78,12 +80,7 @@ public final class BulkJobs {
                         ? Math.min(matched, request.getPreviewed().getMatched())
                         : 0;
             }
-            boolean stopped = request.getJobStopped();
-            long sequence = ActionLog.record(
-                    tx,
-                    Action.newBuilder()
-                            .setVerb(stopped ? Verb.STOP : spec.getVerb())
-                            .setJob(spec));
+            long sequence = ActionLog.record(tx, action);
             book.addEntriesBuilder()
                     .setLastNumber(lastNumber)
                     .setParkedBy(request.getJobStartedAt())
@@ -102,6 +99,19 @@ public final class BulkJobs {
         return request.getJobStopped() ? stop(tx, spec.getId()) : read(tx, spec.getId());
     }
 
+    /** Jobs pile up if a script starts them during an outage. If all are running, the oldest is stopped. */
+    private static Job removeOldest(JobBook.Builder book) {
+        int index = IntStream.range(0, book.getEntriesCount())
+                .filter(each -> !isRunning(book.getEntries(each)))
+                .findFirst()
+                .orElse(0);
+        JobBook.Entry oldest = book.getEntries(index);
+        book.removeEntries(index);
+        return isRunning(oldest)
+                ? oldest.getJob().toBuilder().setState(Job.State.STOPPED).build()
+                : oldest.getJob();
+    }
+
     public static Reply.Builder stop(Transaction tx, String id) {
         JobBook.Builder book = book(tx).toBuilder();
         OptionalInt index = indexOf(book, id);
@@ -114,9 +124,16 @@ public final class BulkJobs {
         return read(tx, id);
     }
 
-    public static Reply.Builder read(Transaction tx, String id) {
-        List<Job> jobs = book(tx).getEntriesList().reversed().stream()
-                .map(JobBook.Entry::getJob)
+    private static Reply.Builder read(Transaction tx, String id) {
+        return read(tx, id, List.of());
+    }
+
+    /** One job, or for an empty id the latest hundred and those of the older ones that the shard still has. */
+    public static Reply.Builder read(Transaction tx, String id, List<String> olderIds) {
+        List<Job> jobs = Stream.concat(
+                        book(tx).getEntriesList().reversed().stream().map(JobBook.Entry::getJob),
+                        (id.isEmpty() ? olderIds : List.of(id))
+                                .stream().flatMap(each -> ActionLog.displaced(tx, each).stream()))
                 .filter(job -> id.isEmpty() || job.getSpec().getId().equals(id))
                 .toList();
         return jobs.isEmpty() && !id.isEmpty()
