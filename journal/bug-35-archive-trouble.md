@@ -20,6 +20,8 @@ node ends (`ArchiveTest.aNodeThatLeavesAnswersAWaitOnAnArchivedOrder`).
   after it would pass them by. A page without the archive therefore holds only orders that are newer than all that the shard has archived. An open order that is older than
   that still gets a 503 for its list, though not for its read.
 - I first meant to fetch a list's blocks side by side. That only moves the latency at which a list can never succeed, and gives one customer more threads.
+- A list that found the memory budget full was still refused, though its first page was in hand. A new tester met that at 400 lists a second while the archive hung
+  (`ArchiveTest.whileLookUpsFillTheBudgetAListStillShowsNewOrders`).
 - One failed check does not sustain the alarm, which needs failures for ten minutes. Hence the rereading.
 
 ## What is left
@@ -34,4 +36,5 @@ One read of up to 4 MiB a second from each node that leads a shard. A list from 
 
 `GrowthTest.withAnArchiveKeysFollowTheirOrdersAWindowLater` failed after this change, with 44 orders not yet archived. It counts rows at set times, while one in ten
 of the simulated archive's writes stalls for up to 3 s, and the background check changed which ones. Before the change it failed in the same way on 2 of 30 seeds.
-It now runs with no stalls, and with its assertions and times as they were.
+It now runs with no stalls, and with its assertions and times as they were. A second reader objected that the stalls were then lost, so a second test
+keeps them, and waits for the orders to leave before it counts.

@@ -103,8 +103,13 @@ public final class Archive {
         // What the archive will return is unknown, so the most that it can is set aside.
         int mostBytes =
                 reply.getSerializedSize() + (request.hasList() ? PageRoom.MOST_PAGE_BYTES : PageRoom.MOST_ORDER_BYTES);
-        if (!rate.allows(customer) || !budget.tryHoldForLong(customer, mostBytes)) {
+        if (!rate.allows(customer)) {
             then.accept(UNAVAILABLE);
+            return;
+        }
+        if (!budget.tryHoldForLong(customer, mostBytes)) {
+            // Look-ups fill the budget while the archive hangs.
+            then.accept(withoutIt.orElse(UNAVAILABLE));
             return;
         }
         reader.find(shard, reply.getLookup(), withoutIt.isEmpty(), found -> {

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.node.ClusterSettings;
+import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
 import larkspur.pages.Pages;
 import larkspur.platform.PrivateFiles;
@@ -137,6 +138,13 @@ final class UpCommand implements Callable<Integer> {
             LostData.refuse(dir, cluster);
             if (archive != null) {
                 Files.createDirectories(archive);
+            }
+            if (stored.isPresent()
+                    && stored.get().settings().port() != cluster.plan().port()) {
+                // The simulators move with their ledgers, which a folder of 0.2.0 has no call to prove.
+                for (Member node : cluster.nodes()) {
+                    DataFolder.forgetProviders(node.dataDir());
+                }
             }
             PrintWriter out = spec.commandLine().getOut();
             List<Member> started = new ArrayList<>(cluster.up(out));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
@@ -96,8 +97,12 @@ class EarlierReleasesIT {
         boolean open = kept.path("customer").asString().startsWith("open");
         ObjectNode expected = (ObjectNode) kept.deepCopy();
         if (isStuck(kept)) {
-            // The start marks it as unchecked, and the providers' answer clears the mark.
-            expected.put("version", kept.path("version").asInt() + 2);
+            // The start marks it as unchecked, which takes its version to the time of day, and the providers' answer
+            // clears the mark.
+            assertThat(seen.path("version").asLong())
+                    .isGreaterThan(
+                            Instant.parse(kept.path("accepted_at").asString()).toEpochMilli());
+            expected.set("version", seen.path("version"));
         }
         for (String field : open ? FIXED : kept.propertyNames()) {
             assertThat(seen.path(field)).as("%s of %s", field, kept).isEqualTo(expected.path(field));

@@ -28,6 +28,11 @@ public final class DataFolder {
         return !hasId(folder) || !hasReplicas(folder);
     }
 
+    /** Lets the node's next start take whatever provider addresses it is given. */
+    public static void forgetProviders(Path folder) throws IOException {
+        Files.deleteIfExists(new RegionsFile(folder).path());
+    }
+
     /** Whether it was ever given to a cluster, by {@link #found} or by another node. */
     public static boolean hasId(Path folder) {
         return folder.resolve(ClusterId.FILE).toFile().length() > 0

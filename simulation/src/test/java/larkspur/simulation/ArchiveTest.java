@@ -15,10 +15,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import larkspur.api.Cluster;
 import larkspur.archive.Vault;
+import larkspur.intake.v1.ListOrders;
 import larkspur.intake.v1.ReadOrder;
+import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
@@ -120,6 +123,30 @@ class ArchiveTest {
             assertThat(answer(shop, page(first.getNextCursor())).getProblem()).isEqualTo("unavailable");
             shop.world.plan.founders().forEach(shop.world.vaults::end);
             assertThat(shop.ask(page(first.getNextCursor())).getOrdersList()).isEqualTo(shop.read(List.of(old)));
+        });
+    }
+
+    @Test
+    void whileLookUpsFillTheBudgetAListStillShowsNewOrders() {
+        withArchivedOrder((shop, _) -> {
+            archiveAfter(shop, Optional.of(Duration.ofHours(1)));
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.SLOW));
+            placeOrders(shop, 1);
+            List<Cluster.Outcome> answers = new ArrayList<>();
+            Request list = Request.newBuilder()
+                    .setList(ListOrders.newBuilder().setCustomer(REGULAR).setLimit(20))
+                    .build();
+            int shard = Buckets.shardOf(Buckets.of(REGULAR), shop.world.plan.shards());
+            // Far more than one customer's share holds.
+            IntStream.range(0, 400)
+                    .forEach(_ -> shop.world.fleet.node(0).cluster().ask(shard, list, Duration.ZERO, answers::add));
+            shop.idle(5);
+
+            assertThat(answers)
+                    .hasSize(400)
+                    .allMatch(answer -> answer instanceof Cluster.Answered(Reply reply)
+                            && reply.getOrders().getOrdersCount() > 0);
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
         });
     }
 

@@ -76,6 +76,29 @@ class GrowthTest {
         });
     }
 
+    @Test
+    void withAnArchiveWhoseWritesStallKeysStillGoWithinTwoWindowsOfTheirOrders() {
+        Shop.run(shop -> {
+            shop.world.vaults.archiveAfter(Optional.of(Duration.ofSeconds(ARCHIVE_AFTER_SECONDS)));
+            start(shop);
+            for (int burst = 0; burst < 4; burst++) {
+                Exchange recent = shop.sell(BURST_SECONDS).getLast();
+                shop.idle(ARCHIVE_AFTER_SECONDS + WINDOW_SECONDS - 1);
+                assertSameOrder(shop, recent);
+                for (int seconds = 0;
+                        seconds < 60 && shop.world.fleet.leaders().rows().containsKey(ORDERS);
+                        seconds++) {
+                    shop.idle(1);
+                }
+                assertThat(shop.world.fleet.leaders().rows()).doesNotContainKeys(ORDERS, KEYS);
+                assertThat(shop.world.fleet.leaders().rows().getOrDefault(ARCHIVED_ORDERS_KEYS, 0))
+                        .isLessThanOrEqualTo(2 * KEYS_A_BURST);
+            }
+            shop.idle(2 * WINDOW_SECONDS + 1);
+            assertThat(shop.world.fleet.leaders().rows()).doesNotContainKey(ARCHIVED_ORDERS_KEYS);
+        });
+    }
+
     /** Returns the first order's request. */
     private static Exchange start(Shop shop) {
         shop.world.fleet.setKeyWindow(Duration.ofSeconds(WINDOW_SECONDS));
