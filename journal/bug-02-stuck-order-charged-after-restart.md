@@ -15,7 +15,7 @@ only a hold under that key or a later one, or a capture. Looking for the same mi
 - If intake had parked the steps' news, the order's step was behind the providers with no replay at all. A restart replayed it. Now only a capture counts there.
 - A decline under a key that payment had given up in doubt made a stuck order `rejected`. It now counts only under a later key.
 
-In seed 32141 an operator's replay resumed a renewal that had been asked for before the restore, so payment adopted a forgotten hold that had expired.
+Seed 32141 had shifted before I could trace it, so its cause is inferred from the code: an operator's replay resumed a renewal that had been asked for before the restore, so payment adopted a forgotten hold that had expired.
 An operator's replay now dates the renewal anew. A retraced one doesn't, and has its own scope, so that it can never make a hold.
 
 **Tests.** `RenewalTest` crosses five origins and four stages, waiting and given up, with a restart and with a restore after five endings. Half of the seeds now restart all nodes at rest,

@@ -26,6 +26,8 @@ Take two histories with the same copy, the same ledgers and the same requests af
 - If the order did reach a provider, the ledger has it under an id that no node knows, and a look-up needs the id. A repeated key could only find it if ids followed from keys. They follow from the time, and lists, the archive and
   the feed are ordered by them. Even then a look-up returns no basket, and every new order after a cold start would need a look-up before its 202, which an outage of payment would turn into a refusal.
 
+Seed 201958 then showed one version for two states: a clock that was an hour ahead at one cold start left the version above the time at the next. The time is now payment's, and a version that is already above it leaps by a random amount.
+
 ## Finished orders
 
 The seeds then found versions that still fell. An order was finished in the copy, got a dead letter for a refused mark in the lost time, and so a new version that showed nothing new. After the restore nothing looks at a finished order.

@@ -118,3 +118,9 @@ that diff, the other changes to tests since 498c5cc, and the code around them. I
 | `RulesBench`: `park` records the incarnation (f561157) | Accepted | It now makes the same call as the real transaction, as the last reading asked. The bench still never marks a redelivered event as old, so only the simulation covers that |
 | `IntakeTest`, `LateBookingTest` and `UnusableLookUpTest`: new cases (f561157) | Accepted | Nothing was removed. `LateBookingTest` gains both cases that the last reading missed: a copy taken after intake's first failure, and an order that is read before its old news arrives |
 | `IntakeTest`, `RulesBench` and others: new packages and `GroupId` (9633134, aa9f154) | Accepted | Imports, types and accessors follow the product's, and no expected value changed |
+
+## Lending while shards are down
+
+`BacklogLimitTest.lendingNeedsNoDirectoryAndGoesRoundShardsThatAreDown` failed at 1,617 of the 1,620 orders that it asks for, after a change that only shifted the dice. Over six seeds it failed once with that change and once without. It counted 202s, but
+one shopper in ten is impatient, and some of those orders are made with no answer. It now takes the cluster's own count, less every request that may have made an order after the first refusal. The bounds are the same, and the same six seeds give 1,632 to 1,647.
+Asking the next shard in place of a silent lender was tried first, and changed nothing.

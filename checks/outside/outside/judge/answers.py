@@ -62,7 +62,8 @@ def _may_follow(a: View, b: View, replay_forgotten: bool) -> bool:
     if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
         return False
     if a.status in FINAL:
-        capture_replayed = a.status == "confirmed" and a.charge != "charged"
+        may_have_failed = a.charge == "failed" or (a.charge != "charged" and b.version > a.version + 1)
+        capture_replayed = a.status == "confirmed" and may_have_failed
         return (b.status, b.reason) == (a.status, a.reason) and (b.replays == a.replays or capture_replayed)
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
         return b.status != "pending" and (b.replays > a.replays or replay_forgotten)

@@ -39,13 +39,16 @@ import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.node.RulesBench.Sent;
+import larkspur.rules.Bytes;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
+import larkspur.step.v1.StepRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What storefronts and operators are told, with the real steps behind intake. */
 class IntakeTest {
@@ -116,6 +119,38 @@ class IntakeTest {
         bench.payment.answer("nothing");
 
         assertThat(bench.read(order)).isEqualTo(finished);
+    }
+
+    @Test
+    void aVersionLeapsAtAColdStartThoughTheClockWasAheadAtTheLastOne() {
+        Order order = bench.place("key");
+        bench.incarnation++;
+        long ahead = bench.read(order).getVersion();
+        bench.wallMillis -= Duration.ofHours(1).toMillis();
+        bench.incarnation++;
+
+        assertThat(bench.read(order).getVersion()).isGreaterThan(ahead + 100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "earlier releases dropped the token at the confirmation",
+            withExceptions = AssertionError.class)
+    void anOrderThatAnEarlierReleaseConfirmedIsPaidByAReplay() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.rows.replaceAll((_, row) -> Bytes.decode(StepRow.parser(), row).toBuilder()
+                .clearRequest()
+                .clearConfirmed()
+                .build()
+                .toByteString());
+        bench.payment.answer("no_hold");
+        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.payment.answer("no_hold");
+
+        assertThat(bench.payment.calls).as("the renewal's first call").isNotEmpty();
     }
 
     @Test

@@ -40,8 +40,19 @@ class BacklogLimitTest {
             down.forEach(world.fleet.cluster()::kill);
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 6, 1);
             long reachable = LIMIT * (12L - down.size()) / 12;
-            assertThat(beforeTheFirstRefusal(placings)).isBetween(reachable * 9 / 10, reachable);
             down.forEach(world.fleet::startIfDead);
+
+            // An impatient shopper's order may be made although no 202 says so.
+            long made = moving(world);
+            long perhapsMadeLater = placings.stream()
+                    .dropWhile(placing -> !placing.getProblem().equals("backlog_full"))
+                    .filter(placing -> !placing.getProblem().equals("backlog_full"))
+                    .filter(placing ->
+                            down.stream().noneMatch(node -> placing.getNode().equals("node " + node)))
+                    .count();
+            assertThat(placings).extracting(Exchange::getProblem).contains("backlog_full");
+            assertThat(made).isLessThanOrEqualTo(reachable);
+            assertThat(made - perhapsMadeLater).isGreaterThanOrEqualTo(reachable * 9 / 10);
         });
     }
 

@@ -457,7 +457,8 @@ class RestoreTest {
         } else if (ending.is("CANCELLED")) {
             // Payment asks only its own provider. If that has not heard of the cancellation, it makes a hold, and voids
             // it.
-            boolean unheard = ending == Ending.CANCELLED_BUT_NOT_VOIDED && !state.is("STUCK");
+            boolean unheard =
+                    ending == Ending.CANCELLED_BUT_NOT_VOIDED && !state.is("STUCK") && !before.contains("authorize");
             assertThat(since)
                     .as("what was done for a cancelled order")
                     .doesNotContainAnyElementsOf(FORWARD.subList(unheard ? 1 : 0, FORWARD.size()));

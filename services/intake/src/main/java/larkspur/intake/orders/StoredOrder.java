@@ -25,6 +25,11 @@ import larkspur.rules.Transaction;
 
 /** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
 public final class StoredOrder {
+    /** More than an order changes between a copy and its restore. */
+    private static final long LEAST_LEAP = 1000;
+
+    private static final long MOST_LEAP = 100_000_000;
+
     private final Transaction tx;
     private final Subject subject;
     private OrderState state;
@@ -142,9 +147,7 @@ public final class StoredOrder {
             state.version++;
         }
         if (shows && !wasFinished && state.changedIn != tx.incarnation()) {
-            // The state may be an old copy, whose next versions readers have already seen. No order changes once a
-            // millisecond for long, so the time of day is above all of them, also if the copy was restored before.
-            state.version = Math.max(state.version, tx.wallMillis());
+            state.version = versionAfterColdStart(state.version);
         }
         state.changedIn = tx.incarnation();
         if (state.isFinal()) {
@@ -162,6 +165,15 @@ public final class StoredOrder {
         }
         Backlogs.recount(tx, tally, state.tally());
         write();
+    }
+
+    /**
+     * The state may be an old copy, whose next versions readers have already seen. No order changes once a millisecond for long, so
+     * the time is above all of them, also if the copy was restored before. If a wrong clock has spoilt that, chance keeps them apart.
+     */
+    private long versionAfterColdStart(long version) {
+        long now = tx.providerMillis();
+        return now > version + LEAST_LEAP ? now : version + tx.random().nextLong(LEAST_LEAP, MOST_LEAP);
     }
 
     private void write() {
