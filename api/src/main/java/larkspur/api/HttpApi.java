@@ -128,6 +128,9 @@ public final class HttpApi implements HttpHandler {
         try {
             Route route = call.find(router);
             guard.check(call, route.access());
+            if (route.access() != Access.ANYONE) {
+                exchange.vouch();
+            }
             call.readQuery(route);
             Runnable endpoint = route.endpoint().prepare(call);
             Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;

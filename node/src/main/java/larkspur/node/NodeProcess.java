@@ -164,6 +164,7 @@ final class NodeProcess {
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
                 new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
+        server.paceStrangers();
         server.countIn(node.cluster().budget());
         return new Running(node, api, server);
     }

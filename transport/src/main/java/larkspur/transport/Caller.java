@@ -3,8 +3,11 @@ package larkspur.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One connection to a server, whatever its protocol: tells which it is by the first bytes, and limits its time and memory. */
@@ -26,6 +29,9 @@ final class Caller extends ByteToMessageDecoder {
 
         /** The server is draining. After the last notice it may refuse further requests. */
         void dismiss(boolean lastNotice);
+
+        /** Reads the connection if it has room for more, unless the caller {@linkplain Caller#isResting is resting}. */
+        void updateReading();
     }
 
     final HttpServer server;
@@ -34,6 +40,8 @@ final class Caller extends ByteToMessageDecoder {
 
     private @Nullable Protocol protocol;
     private boolean lacksTls;
+    private boolean vouchedFor;
+    private boolean resting;
     private long heldBytes;
     private long heldUnsentBytes;
     private long heldUndecodedBytes;
@@ -77,6 +85,45 @@ final class Caller extends ByteToMessageDecoder {
     /** Then it may learn what is wrong, and nothing else. */
     boolean lacksTls() {
         return lacksTls;
+    }
+
+    /** Call it last, so that the time for decrypting counts too. */
+    void pace(Strangers strangers) {
+        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext ctx, Object bytes) {
+                long from = server.loop.nanoTime();
+                ctx.fireChannelRead(bytes);
+                if (vouchedFor) {
+                    ctx.pipeline().remove(this);
+                } else if (protocol != null && !resting) {
+                    rest(strangers, strangers.charge(from, server.loop.nanoTime()));
+                }
+            }
+        });
+    }
+
+    void vouch() {
+        vouchedFor = true;
+    }
+
+    boolean isResting() {
+        return resting;
+    }
+
+    private void rest(Strangers strangers, Duration time) {
+        if (!time.isZero()) {
+            setResting(true);
+            server.loop.schedule(time, () -> {
+                strangers.woke();
+                setResting(false);
+            });
+        }
+    }
+
+    private void setResting(boolean rests) {
+        resting = rests;
+        Objects.requireNonNull(protocol).updateReading();
     }
 
     void switchTo(Protocol next) {

@@ -22,6 +22,9 @@ public interface Exchange {
     /** Sets the one task to run if the caller resets the stream, or the connection closes, before the answer is complete. */
     void onAbandoned(Runnable task);
 
+    /** The caller has shown a valid key or token, so its connection is no longer {@linkplain HttpServer#paceStrangers paced}. */
+    default void vouch() {}
+
     /** Closes the whole connection, abandoning every exchange on it. */
     void closeConnection();
 }

@@ -145,7 +145,12 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             turn.start();
         }
         advancing = false;
-        caller.channel.config().setAutoRead(discarding || turns.size() < MAX_PIPELINED);
+        updateReading();
+    }
+
+    @Override
+    public void updateReading() {
+        caller.channel.config().setAutoRead(!caller.isResting() && (discarding || turns.size() < MAX_PIPELINED));
     }
 
     private void upgrade(Turn turn, Http2Settings settings) {

@@ -53,8 +53,13 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext ctx) {
-        inflow.pause(!channel.isWritable());
+        updateReading();
         super.channelWritabilityChanged(ctx);
+    }
+
+    @Override
+    public void updateReading() {
+        inflow.pause(caller.isResting() || !channel.isWritable());
     }
 
     @Override
@@ -66,7 +71,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     /** The buffer in hand is still decoded. The next is read after other connections and timers have had their turn. */
     private void endTurn() {
         inflow.pause(true);
-        caller.server.loop.execute(() -> inflow.pause(!channel.isWritable()));
+        caller.server.loop.execute(this::updateReading);
     }
 
     @Override

@@ -38,6 +38,10 @@ public final class HttpServer implements AutoCloseable {
     final int maxBodyBytes;
     final @Nullable Identity identity;
 
+    /** Null if all callers are trusted with the loop's time. */
+    @Nullable
+    Strangers strangers;
+
     private final Duration second;
     private final SequencedSet<Caller> callers = new LinkedHashSet<>();
     private final int maxConnections = Descriptors.forCallers();
@@ -93,6 +97,11 @@ public final class HttpServer implements AutoCloseable {
     public void countIn(MemoryBudget budget) {
         budget.count(heldBytes);
         onHeld = budget::count;
+    }
+
+    /** From now on, a connection is read slowly if need be, until a request on it is {@linkplain Exchange#vouch vouched} for. Call it on the loop. */
+    public void paceStrangers() {
+        strangers = new Strangers(loop.nanoTime());
     }
 
     /** Stops listening and closes every connection. Call it from any thread, before closing the loop. */
@@ -174,6 +183,9 @@ public final class HttpServer implements AutoCloseable {
         channel.pipeline().addLast(caller);
         if (identity != null) {
             Tls.acceptIfOffered(identity.forCallers, channel);
+        }
+        if (strangers != null) {
+            caller.pace(strangers);
         }
     }
 

@@ -147,6 +147,11 @@ abstract class ServerExchange implements Exchange {
     }
 
     @Override
+    public final void vouch() {
+        caller.vouch();
+    }
+
+    @Override
     public final void closeConnection() {
         caller.outflow.abort();
     }

@@ -1,0 +1,70 @@
+package larkspur.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StrangersTest {
+    private static final long MILLI = 1_000_000;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 100})
+    void connectionsThatNeverStopSendingGetAboutATenthOfTheTime(int connections) {
+        Strangers strangers = new Strangers(0);
+        record Turn(long at, boolean rested) {}
+        PriorityQueue<Turn> turns = new PriorityQueue<>((one, other) -> Long.compare(one.at, other.at));
+        for (int connection = 0; connection < connections; connection++) {
+            turns.add(new Turn(0, false));
+        }
+        long now = 0;
+        long busy = 0;
+        for (; now < 60_000 * MILLI; busy += 5 * MILLI) {
+            Turn turn = turns.remove();
+            if (turn.rested) {
+                strangers.woke();
+            }
+            long from = Math.max(now, turn.at);
+            now = from + 5 * MILLI;
+            Duration rest = strangers.charge(from, now);
+            turns.add(new Turn(now + rest.toNanos(), !rest.isZero()));
+        }
+        assertThat((double) busy / now).isBetween(0.05, 0.13);
+    }
+
+    /** A timer never runs early, so a slow machine can only lengthen the rest. */
+    @Test
+    void aCostlyCallerRestsUnlessItHasShownAKey() {
+        try (Rig rig = new Rig()) {
+            List<Long> handledAt = new ArrayList<>();
+            HttpServer server = rig.serve(exchange -> {
+                handledAt.add(System.nanoTime());
+                if (exchange.request().path().equals("/key")) {
+                    exchange.vouch();
+                }
+                for (long end = System.nanoTime() + 50 * MILLI; System.nanoTime() < end; ) {
+                    LockSupport.parkNanos(MILLI);
+                }
+                Rig.echo(exchange);
+            });
+            Strangers strangers = rig.loop.call(() -> {
+                server.paceStrangers();
+                return server.strangers;
+            });
+            HttpClient client = new Http2Client(rig.loop, Rig.url(server));
+            for (String path : List.of("/", "/key", "/", "/")) {
+                rig.send(client, HttpRequest.get(path, Headers.NONE), Rig.PATIENCE)
+                        .join();
+            }
+
+            assertThat(handledAt.get(1) - handledAt.get(0)).isGreaterThan(500 * MILLI);
+            assertThat(rig.loop.call(strangers::resting)).isZero();
+        }
+    }
+}
