@@ -87,7 +87,7 @@ public final class HttpProvider implements Provider {
     public void ping(Call.Operation operation, Consumer<Boolean> callback) {
         List<Boolean> answers = new ArrayList<>();
         for (HttpClient region : pinged) {
-            region.send(HttpRequest.get("/v1/" + operation.word(), Headers.NONE), timeout, result -> {
+            region.send(healthCheck(operation), timeout, result -> {
                 boolean passed = result instanceof HttpResponse response && response.status() == 200;
                 boolean settled = answers.contains(true);
                 answers.add(passed);
@@ -96,6 +96,10 @@ public final class HttpProvider implements Provider {
                 }
             });
         }
+    }
+
+    static HttpRequest healthCheck(Call.Operation operation) {
+        return HttpRequest.get("/v1/" + operation.word(), Headers.of("cache-control", "no-cache"));
     }
 
     private void lookUp(Subject order, String close, Function<byte[], Answer> reader, Consumer<Answer> callback) {

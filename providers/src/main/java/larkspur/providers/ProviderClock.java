@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import larkspur.events.Operation;
 import larkspur.platform.Loop;
-import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -20,6 +19,9 @@ import larkspur.transport.HttpResponse;
  *
  * <p>A date has whole seconds, so it only bounds the time. The node's own clock is finer, and is used while it lies within the bounds.
  * Otherwise the lower bound is, so that no hold is given up early.
+ *
+ * <p>An error may be a proxy's, and a cached answer is old, so neither sets the time. Until the provider itself has answered, they can
+ * only make it later than the node's own, since booking on a hold that has ended is worse than giving one up.
  */
 public final class ProviderClock implements InstantSource {
     /** A date is cut down to a second, and many servers keep it for another. */
@@ -28,9 +30,11 @@ public final class ProviderClock implements InstantSource {
     /** Clocks drift by a few milliseconds in this time, so older bounds are dropped when there is a newer one. */
     private static final Duration FRESH = Duration.ofSeconds(30);
 
+    private static final long UNBOUNDED = Long.MIN_VALUE / 2;
+
     private static final Duration FIRST_ASKING = Duration.ofSeconds(5);
 
-    private static final HttpRequest PROBE = HttpRequest.get("/v1/" + Operation.AUTHORIZE.word(), Headers.NONE);
+    private static final HttpRequest PROBE = HttpProvider.healthCheck(Operation.AUTHORIZE);
 
     private final class Watched implements HttpClient {
         private final HttpClient client;
@@ -60,9 +64,10 @@ public final class ProviderClock implements InstantSource {
     private final InstantSource own;
 
     /** The provider's time less the loop's. */
-    private long leastOffset = Long.MIN_VALUE / 2;
+    private long leastOffset = UNBOUNDED;
 
     private long mostOffset = Long.MAX_VALUE / 2;
+    private long hearsayOffset = UNBOUNDED;
     private long boundsSince;
     private String lastDate = "";
     private long lastDateMillis;
@@ -94,6 +99,9 @@ public final class ProviderClock implements InstantSource {
     public long millis() {
         long steady = steadyMillis();
         long offset = own.millis() - steady;
+        if (leastOffset == UNBOUNDED) {
+            return steady + Math.max(offset, hearsayOffset);
+        }
         return steady + (leastOffset <= offset && offset <= mostOffset ? offset : leastOffset);
     }
 
@@ -111,6 +119,10 @@ public final class ProviderClock implements InstantSource {
         }
         long now = steadyMillis();
         long least = lastDateMillis - now;
+        if (response.status() != 200 || response.headers().get("age") != null) {
+            hearsayOffset = least;
+            return;
+        }
         long most = lastDateMillis + DATE_LAG_MILLIS - sent;
         // An answer that lay in a frozen node says little, and must not replace better bounds that it agrees with.
         boolean replaces = now - boundsSince > FRESH.toMillis() && now - sent < DATE_LAG_MILLIS;

@@ -54,8 +54,31 @@ class ProviderClockTest {
         assertThat(clock.instant()).isEqualTo(own);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"08:", "10:"})
+    void anErrorOrACachedAnswerDoesNotSetIt(String hour) {
+        answer(DATE);
+        answer(503, Headers.of("date", DATE.replace("09:", hour)));
+        answer(200, Headers.of("date", DATE.replace("09:", hour)).with("age", "5"));
+
+        assertThat(clock.instant()).isEqualTo(own);
+    }
+
+    @Test
+    void untilTheProviderHasAnsweredAnErrorCanOnlyMakeItLater() {
+        answer(503, Headers.of("date", DATE.replace("09:", "08:")));
+        assertThat(clock.instant()).isEqualTo(own);
+
+        answer(503, Headers.of("date", DATE.replace("09:", "10:")));
+        assertThat(clock.instant()).isEqualTo(DATED.plusSeconds(3600));
+    }
+
     private void answer(String date) {
-        HttpClient provider = (_, _, then) -> then.accept(new HttpResponse(503, Headers.of("date", date), new byte[0]));
+        answer(200, Headers.of("date", date));
+    }
+
+    private void answer(int status, Headers headers) {
+        HttpClient provider = (_, _, then) -> then.accept(new HttpResponse(status, headers, new byte[0]));
         // It answers only this one call, and not the clock's own probes.
         HttpRequest call = HttpRequest.get("/", Headers.NONE);
         HttpClient once = (request, timeout, then) -> {

@@ -125,6 +125,22 @@ class BadOrdersTest {
         });
     }
 
+    /** No order has been served when the 429s begin, and the throttled ones fill the head of the queue. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 400})
+    void aSaleThatOpensWithThrottledOrdersSoonServesTheOthers(int opening) {
+        Limiter limiter = new Limiter("authorize");
+        Shop.run(PLAN, limiter, shop -> {
+            List<Exchange> early = sell(shop, 20, order -> order < opening || order % 10 == 0);
+            assertChargedAtOnce(shop, sell(shop, 5, order -> order % 10 == 0));
+            assertChargedWithin(20 * AT_ONCE_MICROS, shop, early);
+
+            shop.idle(20);
+            assertChargedAtOnce(shop, sell(shop, 1, _ -> false));
+            limiter.lifted = true;
+        });
+    }
+
     /** At first this looks like a provider that is full. */
     @ParameterizedTest
     @ValueSource(ints = {2, 10})

@@ -321,9 +321,8 @@ public final class Dispatcher {
 
     private void startWaiting(Lanes lanes, TaskQueue queue) {
         while (queue.isDue() && catchUp.allows() && store.backpressure().hasRoom()) {
-            // The oldest may be failing by themselves, so a newer order makes the better probe.
-            boolean probe = queue.lane().isFirstAttempt() && lanes.circuit.isDown();
-            Task task = Objects.requireNonNull(probe ? queue.peekLast() : queue.peek());
+            boolean newest = queue.lane().isFirstAttempt() && lanes.circuit.wantsNewest();
+            Task task = Objects.requireNonNull(newest ? queue.peekLast() : queue.peek());
             Permits permits = tryAcquire(lanes, queue, task);
             if (permits == null) {
                 return;

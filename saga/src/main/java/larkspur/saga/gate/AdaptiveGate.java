@@ -104,6 +104,7 @@ public final class AdaptiveGate implements Gate {
         private int failedInARow;
 
         private long lastFailedSentAt;
+        private long firstAttempts;
 
         Operation(String name) {
             this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
@@ -155,6 +156,12 @@ public final class AdaptiveGate implements Gate {
             return whose.tryTake(rate.allows(now), rate.burst(), now);
         }
 
+        /** Under 429s the oldest keep every other turn, since the provider may only be full. */
+        @Override
+        public boolean wantsNewest() {
+            return isDown() || (firstAttempts % 2 == 0 && throttling.isUnexplained(clock.getAsLong()));
+        }
+
         @Override
         public boolean singlesOut(int throttles) {
             return Throttling.isHopeless(throttles) && throttling.isSelective(clock.getAsLong());
@@ -196,6 +203,7 @@ public final class AdaptiveGate implements Gate {
 
             Call(Lane lane, int throttles, boolean probe, Silence.Watch watch, long slot) {
                 inFlight++;
+                firstAttempts += lane.isFirstAttempt() ? 1 : 0;
                 troubledInFlight += lane.hasHadTrouble() ? 1 : 0;
                 this.throttles = throttles;
                 this.watch = watch;
@@ -273,6 +281,7 @@ public final class AdaptiveGate implements Gate {
             /** An operation with few calls has no others to compare with, so any answer of the provider's will do in the end. */
             private boolean isThrottledByItself(long now) {
                 return throttling.isSelective(now)
+                        || throttling.wasFoundHopeless(throttles)
                         || (Throttling.isHopeless(throttles) && Throttling.isServing(answeredAt, now));
             }
 

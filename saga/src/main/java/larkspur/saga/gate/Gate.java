@@ -86,6 +86,9 @@ public interface Gate {
         /** Whether a call that was throttled so often is being turned down for its own sake, while the provider serves others. */
         boolean singlesOut(int throttles);
 
+        /** Whether the next first attempt should be the newest that waits, since the oldest may be failing by themselves. */
+        boolean wantsNewest();
+
         /** True while the operation fails for everyone, as opposed to some orders. Retry budgets run while it is. */
         boolean isDown();
 

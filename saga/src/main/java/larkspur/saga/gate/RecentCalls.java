@@ -16,7 +16,7 @@ final class RecentCalls {
     private final long[] failures = new long[SLOTS];
 
     void record(Gate.Result result, long nowNanos) {
-        if (result == Gate.Result.UNUSED) {
+        if (result == Gate.Result.UNUSED || result == Gate.Result.LOOKED_UP) {
             return;
         }
         long period = nowNanos / SLOT_NANOS;

@@ -26,6 +26,8 @@ final class Throttling {
     private boolean servedSinceStrike;
     private long servedAt = -UNDECIDED_NANOS;
     private long relentedAt = -UNDECIDED_NANOS;
+    private long throttledAt = -UNDECIDED_NANOS;
+    private long beganAt;
 
     /** A 429 comes back sooner than a verdict, so only a call that left after the last strike counts against it. */
     void answered(int throttles, long sentAt, long now) {
@@ -38,6 +40,10 @@ final class Throttling {
     }
 
     void throttled(int throttles, long now) {
+        if (now - throttledAt >= UNDECIDED_NANOS) {
+            beganAt = now;
+        }
+        throttledAt = now;
         if (throttles > 0 && servedSinceStrike) {
             strikes = now - struckAt < STRIKES_LAST_NANOS ? Math.min(STRIKES, strikes + 1) : 1;
             struckAt = now;
@@ -49,9 +55,19 @@ final class Throttling {
         return strikes == STRIKES && now - struckAt < STRIKES_LAST_NANOS && now - servedAt < SERVING_NANOS;
     }
 
-    /** Some calls are served, and none of those that were throttled. Enough must go on being sent to find out why. */
+    /** Such a call says nothing of the provider's capacity, even in a lull in which no other is there to be served. */
+    boolean wasFoundHopeless(int throttles) {
+        return strikes == STRIKES && isHopeless(throttles);
+    }
+
+    /** Calls are being throttled, none of them has been served since, and it is not yet known why. */
+    boolean isUnexplained(long now) {
+        return now - throttledAt < UNDECIDED_NANOS && now - relentedAt >= UNDECIDED_NANOS && !isSelective(now);
+    }
+
+    /** Enough calls must go on being sent to find out why, unless the provider has served none for a while. */
     boolean isUndecided(long now) {
-        return now - servedAt < UNDECIDED_NANOS && now - relentedAt >= UNDECIDED_NANOS;
+        return isUnexplained(now) && now - Math.max(servedAt, beganAt) < UNDECIDED_NANOS;
     }
 
     static boolean isHopeless(int throttles) {
