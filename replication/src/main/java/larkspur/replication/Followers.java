@@ -18,6 +18,7 @@ final class Followers {
         long plan;
         long willingAt = Long.MIN_VALUE;
         boolean notYet;
+        int handicapMillis;
     }
 
     private final Group group;
@@ -40,6 +41,7 @@ final class Followers {
             follower.plan = message.getPlan();
         }
         follower.notYet = message.getNotYet();
+        follower.handicapMillis = message.getHandicapMillis();
         if (!message.getCanLead()) {
             follower.willingAt = Long.MIN_VALUE;
         } else if (message.hasAppended()) {
@@ -83,6 +85,12 @@ final class Followers {
     boolean asksForTime(int node) {
         Follower follower = followers.get(node);
         return follower != null && follower.notYet;
+    }
+
+    /** Its {@link Handicap}, as it last said. */
+    int handicapMillis(int node) {
+        Follower follower = followers.get(node);
+        return follower == null ? 0 : follower.handicapMillis;
     }
 
     /** It is willing, and its log is close behind and holds the members. */

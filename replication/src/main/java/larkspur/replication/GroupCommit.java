@@ -1,11 +1,13 @@
 package larkspur.replication;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
 import larkspur.replication.v1.Envelope;
@@ -20,7 +22,9 @@ final class GroupCommit {
 
     private record Held(int node, Envelope message) {}
 
+    private final Loop loop;
     private final Network network;
+    private final Handicap handicap;
     private final SharedLog log;
     private final Ticker ticker;
     private final Ticker.Job sealing;
@@ -31,10 +35,12 @@ final class GroupCommit {
     private List<Replica> sealed = List.of();
     private Supplier<ByteString> stamp = ByteString::empty;
 
-    GroupCommit(Ticker ticker, Network network, SharedLog log) {
-        this.network = network;
+    GroupCommit(Machine machine, SharedLog log, Handicap handicap) {
+        this.loop = machine.loop();
+        this.network = machine.network();
+        this.handicap = handicap;
         this.log = log;
-        this.ticker = ticker;
+        this.ticker = machine.ticker();
         this.sealing = ticker.job(Ticker.Phase.SEAL, this::seal);
         this.committing = ticker.job(Ticker.Phase.COMMIT, this::commit);
         this.applying = ticker.job(Ticker.Phase.APPLY, this::apply);
@@ -82,7 +88,11 @@ final class GroupCommit {
     }
 
     private void commit() {
-        log.sync();
+        if (log.hasUnsynced()) {
+            long startNanos = loop.nanoTime();
+            log.sync();
+            handicap.synced(Duration.ofNanos(loop.nanoTime() - startNanos));
+        }
         for (Held next : held) {
             network.send(next.node, Network.Topic.REPLICATION, next.message);
             network.hurry(next.node);

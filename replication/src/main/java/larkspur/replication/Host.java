@@ -17,6 +17,7 @@ final class Host {
     final SharedLog log;
     final Pulse pulse = new Pulse();
     final Uptake uptake = new Uptake(pulse);
+    final Handicap handicap = new Handicap();
     final GroupCommit commit;
     /** Writes, exports and closes databases. Being one thread, it keeps those apart. */
     final Worker rowsWorker;
@@ -40,7 +41,7 @@ final class Host {
         this.machine = machine;
         this.limits = limits;
         this.log = log;
-        this.commit = new GroupCommit(machine.ticker(), machine.network(), log);
+        this.commit = new GroupCommit(machine, log, handicap);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");
         this.verifyWorker = worker(machine, "verifies");

@@ -130,6 +130,11 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public void setWarmingUp(boolean cold) {
+        host.handicap.setWarmingUp(cold);
+    }
+
+    @Override
     public void holdGates(boolean held) {
         host.gatesHeld = held;
         List.copyOf(replicas.values()).forEach(Replica::tryOpenGate);
@@ -210,6 +215,7 @@ public final class RaftStores implements Stores {
         upkeep.onPulse(replicas.values());
         beginMostUrgentCheckpoint();
         if (host.pulse.isSecond()) {
+            host.handicap.onSecond();
             host.log.shrink(this::isStalled);
         }
         finishHandOvers();

@@ -1,8 +1,10 @@
 package larkspur.replication;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
 import larkspur.storage.GroupLog;
@@ -33,12 +35,14 @@ final class Reign {
     private final StartGate gate;
     private final GroupLog log;
     private final Pulse pulse;
+    private final Handicap handicap;
     private final int term;
     private final Followers followers;
     private Stage stage = new Leading(0);
     private @Nullable LeaderStore store;
 
-    Reign(Group group, Consensus consensus, StartGate gate, GroupLog log, Pulse pulse) {
+    Reign(Group group, Consensus consensus, StartGate gate, GroupLog log, Pulse pulse, Handicap handicap) {
+        this.handicap = handicap;
         this.group = group;
         this.consensus = consensus;
         this.gate = gate;
@@ -92,25 +96,53 @@ final class Reign {
     }
 
     private @Nullable Integer heir(boolean leaving) {
+        if (leaving) {
+            return firstCaughtUp(this::isFit).or(() -> firstCaughtUp(_ -> true)).orElse(null);
+        }
+        int own = handicap.millis();
+        Optional<Integer> fitter = Handicap.isFarWorse(own, 0)
+                ? firstCaughtUp(node -> group.assignment().target().contains(node)
+                        && Handicap.isFarWorse(own, followers.handicapMillis(node)))
+                : Optional.empty();
+        return fitter.isPresent() ? fitter.get() : preferredHeir();
+    }
+
+    private boolean isFit(int node) {
+        return !Handicap.isWorse(followers.handicapMillis(node), handicap.millis());
+    }
+
+    /** The voters of the target come first, in its order. */
+    private Optional<Integer> firstCaughtUp(Predicate<Integer> suitable) {
+        return group.members().getVotersList().stream()
+                .filter(followers::isCaughtUp)
+                .filter(suitable)
+                .min(Comparator.comparingInt(group.assignment()::rank));
+    }
+
+    /** A node that the map would rather have lead than this one. */
+    private @Nullable Integer preferredHeir() {
         int rank = group.assignment().rank(group.self());
-        if (rank == 0 && !leaving) {
+        if (rank == 0) {
             return null;
         }
         List<Integer> target = group.assignment().target();
         List<Integer> voters = group.members().getVotersList();
         // Each hand-over puts the calls in flight in doubt, so in mid-move it waits until it is the one to go.
-        if (!leaving && !voters.containsAll(target) && voters.size() <= target.size()) {
+        if (!voters.containsAll(target) && voters.size() <= target.size()) {
             return null;
         }
-        for (int node : leaving ? target : target.subList(0, rank)) {
+        // A node that is to leave the group must hand on, even if all that stay are slower.
+        boolean mayStay = rank < target.size() || target.stream().anyMatch(this::isFit);
+        for (int node : target.subList(0, rank)) {
             // One that knows better might hand straight back, and the group would never serve.
-            if (voters.contains(node) && followers.isCaughtUp(node) && (leaving || !followers.knowsLaterPlan(node))) {
-                return leaving || !followers.asksForTime(node) ? node : null;
+            if (voters.contains(node)
+                    && followers.isCaughtUp(node)
+                    && !followers.knowsLaterPlan(node)
+                    && (isFit(node) || !mayStay)) {
+                return followers.asksForTime(node) ? null : node;
             }
         }
-        return leaving
-                ? voters.stream().filter(followers::isCaughtUp).findFirst().orElse(null)
-                : null;
+        return null;
     }
 
     /** Takes the next step of a hand-over or a change of members, if what was in flight has finished. */

@@ -158,7 +158,8 @@ final class Replica {
             }
             message.setCanLead(isReady() && mayStand())
                     .setNotYet(needsTurn() && !host.uptake.hasInvited(this))
-                    .setRowsLost(rows.areLost());
+                    .setRowsLost(rows.areLost())
+                    .setHandicapMillis(host.handicap.millis());
             gate.pass(node, message);
         }
     }
@@ -284,7 +285,7 @@ final class Replica {
         }
         if (reign == null && consensus != null && consensus.leads()) {
             LOG.info("Leading {} in term {}", group.name(), consensus.term());
-            reign = new Reign(group, consensus, gate, log, host.pulse);
+            reign = new Reign(group, consensus, gate, log, host.pulse, host.handicap);
         }
     }
 

@@ -24,6 +24,9 @@ public interface Stores {
     /** The same word, while it may yet be refused. No replica waits for that node, until it is heard from. */
     void presumeGone(int node);
 
+    /** While the node warms up its replicas vote, but lead only if no warm peer can. */
+    void setWarmingUp(boolean cold);
+
     /** While they are held, replicas that have just started answer their peers, but take no part. */
     void holdGates(boolean held);
 

@@ -100,9 +100,13 @@ public final class SharedLog implements AutoCloseable {
         return groups.computeIfAbsent(name, _ -> new GroupLog(this, name));
     }
 
+    public boolean hasUnsynced() {
+        return frame.position() > 0;
+    }
+
     /** Makes every record so far durable. Free if there are none. */
     public void sync() {
-        if (frame.position() == 0) {
+        if (!hasUnsynced()) {
             return;
         }
         Segment current = segments.getLast();

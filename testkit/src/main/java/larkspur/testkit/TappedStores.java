@@ -26,6 +26,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public void setWarmingUp(boolean cold) {
+        real.setWarmingUp(cold);
+    }
+
+    @Override
     public void holdGates(boolean held) {
         real.holdGates(held);
     }

@@ -10,6 +10,7 @@ import larkspur.storage.Corruption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LostDiskTest {
     private static final int A = 0;
@@ -60,6 +61,22 @@ class LostDiskTest {
         assertWaits(office, B, List.of(A));
         office.cluster.start(A);
         office.checkEveryReplica();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replica that starts can't tell its disk from an old one, so it waits for every peer",
+            withExceptions = AssertionError.class)
+    void aRestartOnASoundDiskWhileAPeerIsDownStopsNothing() {
+        Office office = running(3, Office.TINY, 1);
+        office.cluster.kill(C);
+        office.run(2);
+        office.cluster.kill(B);
+        office.cluster.start(B);
+        office.run(1);
+        int answers = office.answers();
+        office.run(20);
+        assertThat(office.answers()).isGreaterThan(answers);
     }
 
     @Test
