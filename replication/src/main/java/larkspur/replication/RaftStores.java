@@ -106,7 +106,7 @@ public final class RaftStores implements Stores {
 
     private void deleteIfDismissed(Replica replica) {
         if (replica.group().isDismissed()
-                && !replica.isReplacingRows()
+                && !replica.isUsingFolder()
                 && !fetcher.isFetchingFor(replica)
                 && !sender.isServing(replica)) {
             GroupId id = replica.group().id();
@@ -233,7 +233,7 @@ public final class RaftStores implements Stores {
     private void reportDamaged() {
         List<GroupId> before = damaged;
         damaged = replicas.values().stream()
-                .filter(replica -> !fetcher.isFetchingFor(replica))
+                .filter(replica -> !fetcher.isFetchingFor(replica) && !replica.isUsingFolder())
                 .map(Replica::status)
                 .filter(ReplicaStatus::damaged)
                 .map(ReplicaStatus::id)

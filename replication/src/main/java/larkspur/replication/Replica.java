@@ -53,6 +53,9 @@ final class Replica {
     private boolean busy = true;
     private boolean installing;
 
+    /** Its lost rows are being read through, and must stay where they are. */
+    private boolean inspecting;
+
     /** Its rows are lost, and the entries that wait for new ones are as many as the log can carry forward. */
     private boolean takesNoEntries;
 
@@ -70,6 +73,22 @@ final class Replica {
         this.log = host.log.group(group.name());
         this.gate = newGate();
         adopt(folder.recover(group.hasPeers()));
+        if (folder.isMarkedDamaged()) {
+            inspectRows();
+        }
+    }
+
+    /** That takes as long as the store is large, so the node goes on meanwhile. */
+    private void inspectRows() {
+        inspecting = true;
+        host.verifyWorker.call(folder::inspect, sound -> {
+            inspecting = false;
+            if (sound) {
+                LOG.info("The rows of {} have been read through, and are sound again", group.name());
+                suspend();
+                reopen(folder::reopen, () -> {});
+            }
+        });
     }
 
     private StartGate newGate() {
@@ -219,7 +238,7 @@ final class Replica {
             // checkpoint.
             boolean leaderIsMistaken = append.getPresumedBlank() && commitIndex() > 0;
             boolean behind = append.getOldest() && !leaderIsMistaken && lacks(Positions.read(append.getPrevious()));
-            if ((behind || rows.areLost()) && !message.getRowsLost()) {
+            if ((behind || rows.areLost()) && !message.getRowsLost() && !inspecting) {
                 fetcher.fetch(this, from);
             }
         }
@@ -521,8 +540,8 @@ final class Replica {
         return installing || rows.areLost() ? null : rows;
     }
 
-    boolean isReplacingRows() {
-        return installing;
+    boolean isUsingFolder() {
+        return installing || inspecting;
     }
 
     /** Whether a checkpoint would cover no more of its log than the last one does. */

@@ -2,7 +2,6 @@ package larkspur.storage;
 
 import java.util.List;
 import larkspur.platform.Disk;
-import larkspur.platform.StorageFailure;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +14,9 @@ public final class StoreFolder {
     private static final String DAMAGED = "damaged";
     private static final String INCOMING = "incoming";
     private static final String OUTGOING = "outgoing";
+
+    /** Takes a few seconds to read. The node is away meanwhile, so any more is left to the scrub. */
+    private static final long MOST_INSPECTED_BYTES = 1L << 30;
 
     private final Disk disk;
     private final Database.Engine engine;
@@ -49,8 +51,11 @@ public final class StoreFolder {
             replaceRows();
         }
         try {
-            if (has(DAMAGED)) {
+            if (isMarkedDamaged() && hasPeers) {
                 throw new Corruption("The rows in " + path(ROWS) + " were found damaged before this start");
+            }
+            if (isMarkedDamaged()) {
+                verifyRows();
             }
             return open();
         } catch (Corruption damage) {
@@ -73,6 +78,34 @@ public final class StoreFolder {
         // From here on a restart finishes the job.
         disk.rename(path(INCOMING), path(COMPLETE));
         replaceRows();
+        return reopen();
+    }
+
+    public boolean isMarkedDamaged() {
+        return has(DAMAGED);
+    }
+
+    /**
+     * Reads the rows through, and clears their mark if they are sound. The damage may have been a read error that has passed, or
+     * the file may have been put back.
+     */
+    public boolean inspect() {
+        try {
+            verifyRows();
+            return true;
+        } catch (Corruption damage) {
+            LOG.warn("{}", damage.getMessage());
+            return false;
+        }
+    }
+
+    private void verifyRows() {
+        engine.verify(path(ROWS), this::markDamaged);
+        disk.delete(path(DAMAGED));
+    }
+
+    /** Opens rows that should be sound. If they are not, they are lost. */
+    public Rows reopen() {
         try {
             return open();
         } catch (Corruption damage) {
@@ -99,26 +132,33 @@ public final class StoreFolder {
         return disk.list(STORES);
     }
 
-    /**
-     * Damage seldom comes alone, and each find at run time stops the node. So a start after one reads all stores through. That also
-     * clears rows whose damage was a read error that has passed, or whose files have been put back.
-     */
+    /** Damage seldom comes alone, and each find by a request stops the node. So a start after one reads the other stores through. */
     public static void inspectAfterDamage(Disk disk, Database.Engine engine) {
         List<StoreFolder> folders = stores(disk).stream()
                 .map(store -> new StoreFolder(disk, engine, store))
                 .toList();
-        if (folders.stream().anyMatch(folder -> folder.has(DAMAGED))) {
-            folders.forEach(StoreFolder::inspect);
+        if (folders.stream().noneMatch(StoreFolder::isMarkedDamaged)) {
+            return;
+        }
+        long leftBytes = MOST_INSPECTED_BYTES;
+        for (StoreFolder folder : folders) {
+            long bytes = folder.sizeOfRows();
+            if (!folder.isMarkedDamaged() && bytes <= leftBytes) {
+                leftBytes -= bytes;
+                folder.inspect();
+            }
         }
     }
 
-    private void inspect() {
-        try {
-            engine.verify(path(ROWS), this::markDamaged);
-            disk.delete(path(DAMAGED));
-        } catch (StorageFailure failure) {
-            LOG.warn("{}", failure.getMessage());
-        }
+    private long sizeOfRows() {
+        return disk.list(path(ROWS)).stream()
+                .filter(name -> name.endsWith(Database.IMMUTABLE_SUFFIX))
+                .mapToLong(name -> {
+                    try (Disk.File file = disk.open(path(ROWS) + "/" + name)) {
+                        return file.size();
+                    }
+                })
+                .sum();
     }
 
     /** Checks an outgoing snapshot, so that damage does not spread to a healthy node. */

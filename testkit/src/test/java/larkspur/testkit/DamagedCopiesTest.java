@@ -94,6 +94,21 @@ class DamagedCopiesTest {
         office.checkEveryReplica();
     }
 
+    /** Reading a store through takes as long as it is large, and the node's other groups must not wait for that. */
+    @Test
+    void aStartDoesNotWaitUntilDamagedRowsHaveBeenReadThrough() {
+        office.cluster.kill(0);
+        SimulatedDisk disk = office.cluster.disk(0);
+        disk.open("stores/test-0/damaged").close();
+        office.cluster.start(0);
+        assertThat(office.status(0).getFirst().damaged()).isTrue();
+        office.simulation.network().isolate(0);
+        office.run(1);
+        assertThat(office.status(0).getFirst().damaged()).isFalse();
+        office.simulation.network().heal();
+        office.checkEveryReplica();
+    }
+
     @Test
     void aReadErrorThatPassesCostsNothing() {
         office.nodes.stream().map(office.cluster::disk).forEach(disk -> disk.makeUnreadable(oldest(disk, ROWS), 20));

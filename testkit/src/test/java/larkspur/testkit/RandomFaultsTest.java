@@ -36,6 +36,35 @@ class RandomFaultsTest {
         office.checkEveryReplica();
     }
 
+    /** Any number of nodes may have damaged rows, as long as one copy is sound. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void rowsThatKeepRottingOnTwoNodesLoseNothing(long seed) {
+        Office office = new Office(seed, 3, Office.TINY);
+        RandomGenerator random = office.simulation.newRandom();
+        for (int fault = 0; fault < FAULTS; fault++) {
+            office.run(random.nextBoolean() ? random.nextDouble(0.05) : random.nextDouble(2));
+            int node = random.nextInt(3);
+            office.cluster.losePower(node);
+            SimulatedDisk disk = office.cluster.disk(node);
+            String rows = "stores/test-" + random.nextInt(2) + "/rows";
+            if (node != seed % 3) {
+                disk.list(rows).stream()
+                        .filter(name -> name.matches("\\d+\\.sst"))
+                        .findFirst()
+                        .ifPresent(name -> disk.flipBit(rows + "/" + name, random.nextInt(16)));
+            }
+            office.cluster.start(node);
+            office.cluster.losePowerAtChange(node, random.nextInt(1, 400));
+            office.nodes.stream()
+                    .filter(other -> !office.cluster.process(other).isAlive())
+                    .forEach(office.cluster::start);
+        }
+        office.nodes.forEach(office.cluster::losePower);
+        office.nodes.forEach(office.cluster::start);
+        office.checkEveryReplica();
+    }
+
     @Test
     void aSeedRepeatsItsRun() {
         Office first = new Office(7, 3, Office.TINY);
