@@ -184,7 +184,10 @@ class SharedLogTest {
 
     @Test
     void knowsASegmentFromAnotherOfTheSameNumberAndLength() throws IOException {
-        append("other", 10);
+        for (int index = 1; index <= 10; index++) {
+            log.group("a").append(new Position(1, index), text("other " + index), index - 1);
+            log.sync();
+        }
         byte[] backup = Files.readAllBytes(disk.locate(Segment.path(1)));
         disk.delete(Segment.FOLDER);
         restart();
