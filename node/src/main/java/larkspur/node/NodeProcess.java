@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
@@ -29,6 +30,7 @@ import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +44,7 @@ final class NodeProcess {
 
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
-    private record Running(Node node, HttpApi api, HttpServer server) {}
+    private record Running(Node node, DiskStores folder, HttpApi api, Reception reception) {}
 
     private NodeProcess() {}
 
@@ -64,7 +66,8 @@ final class NodeProcess {
             Optional<Admission> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
-            DiskRoom room)
+            DiskRoom room,
+            WarmUp warmUp)
             throws InterruptedException {
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
@@ -82,8 +85,11 @@ final class NodeProcess {
                 settings.clusterSecret(),
                 security.identity());
         Running running = loop.call(
-                () -> start(settings, security, admission, archive, feed, room, loop, pace, network, regions));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
+                () -> start(settings, security, admission, archive, feed, room, warmUp, loop, pace, network, regions));
+        AtomicReference<@Nullable HttpServer> server = new AtomicReference<>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running.node, server), "stop"));
+        warmUp.finish(loop, running.folder);
+        server.set(loop.call(() -> listen(settings, security, loop, running)));
         LOG.info("Started {}", settings);
         if (admission.isPresent()) {
             admission.get().awaitFounder(current -> loop.execute(() -> takeLate(current, settings.cluster(), running)));
@@ -109,6 +115,7 @@ final class NodeProcess {
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
+            WarmUp warmUp,
             NettyLoop loop,
             Pace pace,
             PeerNetwork network,
@@ -119,6 +126,7 @@ final class NodeProcess {
                 loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits(), room::isShort);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
+        stores.setWarmingUp(warmUp.isPending());
         admission.flatMap(Admission::map).ifPresent(map -> MapFile.save(folder.disk(), map));
         ProviderClients providers = new ProviderClients(settings, regions, security.providers(), loop, network);
         Node node = Node.start(
@@ -156,6 +164,14 @@ final class NodeProcess {
         security.report(registry);
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
+        return new Running(
+                node,
+                folder,
+                api,
+                new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
+    }
+
+    private static HttpServer listen(NodeSettings settings, Security security, NettyLoop loop, Running running) {
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -163,10 +179,11 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
+                running.reception);
         server.paceStrangers();
-        server.countIn(node.cluster().budget());
-        return new Running(node, api, server);
+        server.countIn(running.node.cluster().budget());
+        running.folder.stores().setWarmingUp(false);
+        return server;
     }
 
     private static InetSocketAddress peer(String address) {
@@ -185,9 +202,10 @@ final class NodeProcess {
         Halt.with(exitCode);
     }
 
-    private static void stop(NettyLoop loop, Running running) {
+    private static void stop(NettyLoop loop, Node node, AtomicReference<@Nullable HttpServer> server) {
         CountDownLatch drained = new CountDownLatch(1);
-        loop.execute(() -> running.node.leave(() -> running.server.drain(drained::countDown)));
+        loop.execute(() -> node.leave(() -> Optional.ofNullable(server.get())
+                .ifPresentOrElse(open -> open.drain(drained::countDown), drained::countDown)));
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
             LOG.info(orderly ? "Stopped" : "Stopped with requests still open");

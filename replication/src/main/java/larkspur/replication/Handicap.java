@@ -51,6 +51,10 @@ final class Handicap {
     }
 
     int millis() {
-        return warmingUp ? WARMING_UP_MILLIS : (int) usualMillis;
+        return warmingUp ? WARMING_UP_MILLIS : diskMillis();
+    }
+
+    int diskMillis() {
+        return (int) usualMillis;
     }
 }
