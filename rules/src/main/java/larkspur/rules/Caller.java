@@ -12,6 +12,12 @@ import larkspur.rules.v1.Verdict;
  * #onVerdict}, {@link #onInvalid}, {@link #onUnusable}, {@link #onAbandoned}, {@link #onExpired} and {@link #reconcile}.
  */
 public interface Caller extends Service {
+    /**
+     * How long work waits for a usable look-up before it is parked. A provider can roll a bad release back in that time, which saves an
+     * operator from replaying every call in doubt.
+     */
+    Duration LOOK_UP_PATIENCE = Duration.ofMinutes(5);
+
     /** The one operation that has a retry budget. */
     Call.Operation forwardOperation();
 

@@ -27,17 +27,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BadOrdersTest {
     private static final int RATE = 100;
     private static final int CUSTOMERS = 200;
-    private static final Plan PLAN = Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(2), CUSTOMERS);
+    static final Plan PLAN = Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(2), CUSTOMERS);
 
     /** Bad orders have this token, and a customer of their own. */
-    private static final String BAD_TOKEN = "tok_bad";
+    static final String BAD_TOKEN = "tok_bad";
 
     private static final String BAD_CUSTOMER = "customer-1";
     private static final long AT_ONCE_MICROS = 500_000;
 
+    static final Plant POOLED = new Plant() {
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return new Pool(client, loop);
+        }
+    };
+
     /** Answers one operation of the bad orders with 429, until it is lifted. */
-    private static final class Limiter implements Plant {
+    static final class Limiter implements Plant {
         private final String path;
+        private int calls;
+        int servingOneIn = Integer.MAX_VALUE;
         boolean lifted;
 
         Limiter(String operation) {
@@ -49,7 +58,8 @@ class BadOrdersTest {
             return (request, timeout, callback) -> {
                 if (!lifted
                         && request.path().equals(path)
-                        && new String(request.body(), UTF_8).contains('"' + BAD_CUSTOMER + '"')) {
+                        && new String(request.body(), UTF_8).contains('"' + BAD_CUSTOMER + '"')
+                        && ++calls % servingOneIn != 0) {
                     loop.execute(() -> callback.accept(HttpResponse.of(429, "text/plain", new byte[0])));
                 } else {
                     client.send(request, timeout, callback);
@@ -175,6 +185,11 @@ class BadOrdersTest {
 
     @Test
     void aHealthyOrdersRetryWaitsBehindNoBadOnes() {
+        assertRetriedInTime(Duration.ofMillis(200));
+    }
+
+    /** While half of all orders fail, a healthy one is refused for this long. Its next retry is due within three seconds. */
+    static void assertRetriedInTime(Duration refusedFor) {
         Shop.run(PLAN, Plant.NONE, shop -> {
             String bad = "{'fault':'refuse','operation':'authorize','match':'" + BAD_TOKEN + "'}";
             shop.world.providers.put(PAYMENT, "faults", "[" + bad + "]");
@@ -183,7 +198,7 @@ class BadOrdersTest {
             Exchange.Builder once = shop.world.shoppers.newOrder("customer-2");
             once.getPlaceBuilder().setPaymentToken("tok_once");
             SeenOrder order = shop.ask(once).getOrders(0);
-            shop.world.simulation.runFor(Duration.ofMillis(200));
+            shop.world.simulation.runFor(refusedFor);
             assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
 
             shop.world.providers.put(PAYMENT, "faults", "[" + bad + "]");
@@ -249,13 +264,7 @@ class BadOrdersTest {
 
     @Test
     void aWaitForAConnectionIsNoFailureOfTheProviders() {
-        Plant pooled = new Plant() {
-            @Override
-            public HttpClient providerClient(HttpClient client, Loop loop) {
-                return new Pool(client, loop);
-            }
-        };
-        Shop.run(PLAN, pooled, shop -> {
+        Shop.run(PLAN, POOLED, shop -> {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'slow','delay_ms':1000}]");
             List<Exchange> orders = sell(shop, 20, _ -> false);
             shop.awaitRest();
@@ -266,7 +275,7 @@ class BadOrdersTest {
     }
 
     /** Returns the requests of the healthy orders. */
-    private static List<Exchange> sell(Shop shop, int seconds, IntPredicate isBad) {
+    static List<Exchange> sell(Shop shop, int seconds, IntPredicate isBad) {
         List<Exchange> healthy = new ArrayList<>();
         for (int number = 0; number < seconds * RATE; number++) {
             if (isBad.test(number)) {
@@ -284,7 +293,7 @@ class BadOrdersTest {
         return healthy;
     }
 
-    private static void assertChargedAtOnce(Shop shop, List<Exchange> placings) {
+    static void assertChargedAtOnce(Shop shop, List<Exchange> placings) {
         assertChargedWithin(AT_ONCE_MICROS, shop, placings);
     }
 

@@ -2,14 +2,19 @@ package larkspur.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StrangersTest {
     private static final long MILLI = 1_000_000;
@@ -36,6 +41,34 @@ class StrangersTest {
             turns.add(new Turn(now + rest.toNanos(), !rest.isZero()));
         }
         assertThat((double) busy / now).isBetween(0.05, 0.13);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A connection is charged only after a whole read, so each new one gets that much for nothing",
+            withExceptions = AssertionError.class)
+    void aNewConnectionRestsBeforeItHasTakenMuch() throws IOException {
+        try (Rig rig = new Rig()) {
+            AtomicReference<Strangers> strangers = new AtomicReference<>();
+            AtomicInteger beforeAnyRest = new AtomicInteger();
+            HttpServer server = rig.serve(_ -> {
+                beforeAnyRest.addAndGet(strangers.get().resting() == 0 ? 1 : 0);
+                LockSupport.parkNanos(MILLI);
+            });
+            strangers.set(rig.loop.call(() -> {
+                server.paceStrangers();
+                return server.strangers;
+            }));
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                Frames client = new Frames(socket);
+                client.writePreface();
+                for (int stream = 1; stream < 1000; stream += 2) {
+                    client.write(Frames.HEADERS, Frames.WHOLE_REQUEST, stream, Frames.GET_ROOT);
+                }
+                client.roundTrip();
+            }
+            assertThat(beforeAnyRest.get()).isLessThan(100);
+        }
     }
 
     /** A timer never runs early, so a slow machine can only lengthen the rest. */

@@ -36,9 +36,6 @@ public final class Dispatcher {
     /** As long as the first back-off. */
     private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
 
-    /** Long enough for a provider to roll a bad release back, which saves an operator from replaying every call in doubt. */
-    private static final Duration UNUSABLE_PATIENCE = Duration.ofMinutes(5);
-
     private record Permits(Gate.Permit call, LookUp lookUp) {}
 
     private final ServiceStore store;
@@ -265,7 +262,7 @@ public final class Dispatcher {
             task.unusableSince = store.elapsedMillis();
         }
         return (!isForward(task.call) || needsReconciling(task.call))
-                && store.elapsedMillis() - task.unusableSince >= UNUSABLE_PATIENCE.toMillis();
+                && store.elapsedMillis() - task.unusableSince >= Caller.LOOK_UP_PATIENCE.toMillis();
     }
 
     /** Returns whether the service has taken the call back. */

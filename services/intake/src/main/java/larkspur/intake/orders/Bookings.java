@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import larkspur.events.Holds;
@@ -12,12 +13,15 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Status;
+import larkspur.rules.Caller;
 import larkspur.rules.Message;
 
 /** Decides what the news of a booked shipment does: it confirms the order, waits for a look-up, or is parked. */
 final class Bookings {
-    /** About five minutes, as for a call whose look-ups can't be used. */
-    private static final int MOST_DEFERRALS = 400;
+    /** An event is deferred for between half a second and a second. */
+    private static final Duration MEAN_DEFERRAL = Duration.ofMillis(750);
+
+    private static final long MOST_DEFERRALS = Caller.LOOK_UP_PATIENCE.dividedBy(MEAN_DEFERRAL);
 
     private Bookings() {}
 

@@ -1,0 +1,22 @@
+# Bug 43, in part: large heads, plain providers, and callers with no key
+
+**Found by** an independent model tester of the connectors (the head), and by a model that read the manual (the rest).
+
+**A large head.** Over HTTP/2 one of 20 KiB closed its connection with every other request, because Netty stops collecting at 1.25 times the limit. It now collects 256 KiB, and answers 431.
+The test is `Http2RulesTest.aHeadOfManyFramesEndsOnlyItsRequest`.
+
+**Payment tokens in plain text.** A founder now needs `--allow-plaintext` for an `http://` provider beyond loopback. The test is `PlainProvidersTest`.
+
+**Floods.** These had only been reasoned, so I ran them: four Python processes against one node with TLS, for 8 s, once each. The figure is the median time of `/healthz` on another connection.
+
+| Flood | Before | After |
+|---|---|---|
+| None | 3 ms | 3 ms |
+| Handshakes | 168 ms | 2 ms |
+| Streams that are reset at once | 6 ms | 5 ms |
+| Plain requests with no key | 111 ms | 2 ms |
+
+I had meant to limit resets, as other servers do. They were the cheapest of the three, and such a limit would have left the real cause: nothing bounded what a caller with no key may cost.
+So those connections share a tenth of the loop's time, whatever they send, and handshakes have a thread of their own. The tests are `StrangersTest` and `TlsTest.aCallersHandshakeWaitsOffTheLoop`.
+
+**Still open.** A connection is charged after each read, so a flood of new connections gets one read each for nothing. `StrangersTest` has that as expected to fail.
