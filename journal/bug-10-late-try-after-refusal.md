@@ -20,6 +20,10 @@ whether a caller was still there, and could not have known: the hang-up lies beh
 fails when the shopper's retry reaches another storefront server. A row for each refused key grows without bound just when the disk is full,
 which is why keys share 1,024 rows, and a row is written only if a token was issued since its last write.
 
+**What the first fix missed**, found by an independent model tester who attacked it. An interrupted `place` returned `Undecided`, but its retries went on in the background and renewed their
+token as a live caller would: 3 of 38 refused keys were then charged. A call that has returned now sends nothing more. The same went for a second call with the key that is
+still open on the client, so a refusal is `Undecided` while there is one.
+
 **What can't be had.** A try with no token that a proxy holds back, and whose hang-up it hides, is byte for byte the retry that the manual tells a
 caller to send after a refusal. No node can take one and drop the other. `LateRequestTest` has it as expected to fail. A request that the leader had
 begun before its caller left also still commits, but then no refusal follows, since the key exists.

@@ -19,6 +19,9 @@ Also mended: the page no longer scrolls under a double tap, survives a failed `/
 **A wrong turn.** For the frozen node I first meant to poll every second or two. That only shortens the time for which the sentence is false, and
 multiplies the reads of a sale's shoppers during an outage. Saying when the order was read is always true, and costs nothing.
 
+**A bug of the fix**, found by CI. The scroll that I had put off by 700 ms could come between a finger's touch and its lifting, so a tap on "Start a new order" was lost.
+A touch now calls the scroll off.
+
 **Tests.** `checks/pages/shop.test.js`. Against the previous release every case but the first failed. Playwright's routing turns the browser's cache off, which
 would hide the cache lock, so that case uses a small server of its own.
 

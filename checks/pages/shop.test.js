@@ -170,6 +170,19 @@ test("the page stays still for the second tap of a double tap", async () => {
   assert.ok((await shop.evaluate(() => scrollY)) > before);
 });
 
+test("the page does not move under a finger that is on its way to a new order", async () => {
+  const { shop } = await openShop(PHONE);
+  await shop.clock.install();
+  await shop.clock.pauseAt(Date.now() + 60_000);
+  await place(shop);
+  await button(shop, "Start a new order").hover();
+  await shop.mouse.down();
+  await shop.clock.runFor(1000);
+  await shop.mouse.up();
+
+  assert.equal(await showing(shop, "Order placed."), 0);
+});
+
 test("a name of spaces gets a plain refusal, which a reload does not turn into doubt", async () => {
   const { shop } = await openShop();
   await shop.getByLabel("Name").fill("   ");

@@ -32,6 +32,11 @@ final class Answer implements Consumer<Try> {
         }
     }
 
+    /** Its caller has been answered, or soon will be. */
+    boolean isOver() {
+        return last.isDone();
+    }
+
     void giveUp(String cause) {
         last.complete(new Try(0, "", 0, new HttpClient.InDoubt(cause), Problem.noAnswer(cause), true));
     }

@@ -5,8 +5,10 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -35,6 +37,9 @@ public final class OrderClient implements AutoCloseable {
             .changeDefaultPropertyInclusion(inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
             .build();
 
+    private record Purchase(String customer, String key) {}
+
+    private final Map<Purchase, Integer> openPlacings = new ConcurrentHashMap<>();
     private final ApiRequests requests;
     private volatile Session session;
     private boolean closed;
@@ -57,14 +62,28 @@ public final class OrderClient implements AutoCloseable {
 
     /** The key names this one purchase, as a basket's id does. Every call with it gets the same order. */
     public Placement place(String customer, String key, NewOrder order) {
-        Answer answer = call(customer, requests.place(customer, key, JSON.writeValueAsBytes(order)));
+        HttpRequest request = requests.place(customer, key, JSON.writeValueAsBytes(order));
+        Purchase purchase = new Purchase(customer, key.strip());
+        Answer answer;
+        boolean alone;
+        openPlacings.merge(purchase, 1, Integer::sum);
+        try {
+            answer = call(customer, request);
+        } finally {
+            alone = openPlacings.compute(purchase, (_, calls) -> calls == null || calls == 1 ? null : calls - 1)
+                    == null;
+        }
         Problem problem = answer.problem();
-        if (problem != null && problem.refused() && !answer.earlierTryInDoubt) {
+        // Another call with this key may still get through, as when a shopper presses again before the first has
+        // returned.
+        if (problem != null && problem.refused() && alone && !answer.earlierTryInDoubt) {
             return new Placement.Refused(problem.code(), problem.retryAfter());
         }
         // An error does not say what became of an earlier try, unless that try's content would have met it too.
         if (problem != null
-                && (problem.undecided() || (answer.earlierTryInDoubt && !CONTENT_FAULTS.contains(problem.code())))) {
+                && (problem.undecided()
+                        || problem.refused()
+                        || (answer.earlierTryInDoubt && !CONTENT_FAULTS.contains(problem.code())))) {
             return new Placement.Undecided(problem);
         }
         HttpResponse accepted = answer.success("Can't place the order");

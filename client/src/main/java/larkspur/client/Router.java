@@ -138,6 +138,11 @@ public final class Router implements AutoCloseable {
         }
 
         void send(String node) {
+            // A try that left now would carry a current token, and could make an order whose key has since been
+            // refused.
+            if (listener instanceof Answer answer && answer.isOver()) {
+                return;
+            }
             long sentNanos = loop.nanoTime();
             int shard = routes.topology().shardOf(customer);
             Sending sending = next.get();

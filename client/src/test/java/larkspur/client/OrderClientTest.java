@@ -117,6 +117,37 @@ class OrderClientTest {
     }
 
     @Test
+    void anInterruptedCallSendsNothingMore() throws InterruptedException {
+        CompletableFuture<Placement> placed = new CompletableFuture<>();
+        Thread shopper = Thread.ofVirtual().unstarted(() -> placed.complete(place(FIRST)));
+        cluster.answer = _ -> {
+            shopper.interrupt();
+            placed.join();
+            return problem(409, "stale_token").with("fencing-token", "7");
+        };
+        shopper.start();
+        shopper.join();
+        cluster.answer = _ -> order(200, 1, "pending");
+
+        // These follow the first answer on its connection, and so come after anything that it led to.
+        client.read(FIRST, "o1");
+        client.read(FIRST, "o1");
+
+        assertThat(placed.join()).isInstanceOf(Placement.Undecided.class);
+        assertThat(cluster.seen).extracting(seen -> seen.request().method()).containsOnlyOnce("POST");
+    }
+
+    @Test
+    void aRefusalIsNoDecisionWhileAnotherCallWithItsKeyIsOpen() {
+        cluster.answer = _ -> cluster.seen.size() == 1 ? null : problem(503, "backlog_full");
+        Thread.startVirtualThread(() -> place(FIRST));
+        await().atMost(LONG).until(() -> !cluster.seen.isEmpty());
+
+        assertThat(client.place(FIRST, "other", TEAPOT)).isInstanceOf(Placement.Refused.class);
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+    }
+
+    @Test
     void goesAroundADeadNodeAndASilentOne() {
         cluster.servers.getFirst().close();
         cluster.silent = 1;

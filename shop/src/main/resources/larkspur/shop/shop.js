@@ -34,6 +34,7 @@ let switches = {};
 /** Counts flips, so that a reading which began before one is not shown after it. */
 let flips = 0;
 let placing = false;
+let scrolling = null;
 /** What the shop answered to this tab's last press, for as long as the checkout stays as that left it. */
 let answer = null;
 let reachable = true;
@@ -67,6 +68,23 @@ function startNewOrder() {
   document.querySelector("#basket").focus();
 }
 
+function showOrdersSoon() {
+  scrolling = setTimeout(() => {
+    scrolling = null;
+    frame.element.parentElement.scrollIntoView({ block: "nearest" });
+  }, SCROLL_AFTER_MS);
+}
+
+// A page that moved under a finger would give its tap to something else. Only the rest of a double tap leaves the scroll to come.
+addEventListener("pointerdown", ({ target }) => {
+  const wasDue = scrolling !== null;
+  clearTimeout(scrolling);
+  scrolling = null;
+  if (wasDue && target.id === "place") {
+    showOrdersSoon();
+  }
+});
+
 async function buy(event) {
   event.preventDefault();
   const { key, state, quantities, name, card, address } = checkout.now;
@@ -85,7 +103,7 @@ async function buy(event) {
   try {
     await request("/api/orders", { method: "POST", body: basket });
     checkout.settle(key, { state: "placed", quantities, name, card, address });
-    setTimeout(() => frame.element.parentElement.scrollIntoView({ block: "nearest" }), SCROLL_AFTER_MS);
+    showOrdersSoon();
   } catch (failure) {
     if (failure.code === "key_reused") {
       // What was ordered is not known here, so no basket is shown for it.
