@@ -106,6 +106,20 @@ test("a new tab finishes the order whose answer another lost", async () => {
   assert.equal((await orders()).length, 1);
 });
 
+test("an undecided order is not offered as safe to repeat once the cookie has gone", async () => {
+  const { shop } = await openShop();
+  await loseAnswer(shop);
+  // Away from the shop, whose next poll could set the old cookie again.
+  await shop.goto("about:blank");
+  await shop.context().clearCookies();
+  await shop.goto(cluster.file.shop_url);
+  await button(shop, "Place order").waitFor();
+
+  assert.equal(await showing(shop, UNDECIDED), 0);
+  await sees(shop, "Your last order may have been placed");
+  assert.deepEqual(await shop.locator("output").allTextContents(), ["0", "0", "0"]);
+});
+
 test("a basket whose answer is lost can't be changed, so the one that is shown was ordered", async () => {
   const { shop, orders } = await openShop();
   await loseAnswer(shop);
@@ -253,7 +267,7 @@ test("the list keeps its orders when its node dies, says when all are down, and 
   await sees(shop, "We can't reach your orders just now.");
   await inspect(shop, "shop-no-nodes");
   // The shop names a node that dies before the browser has asked it.
-  await shop.route("**/api/pass", (route) => route.fulfill({ json: { node: cluster.url(0), token: "" } }), {
+  await shop.route("**/api/pass", (route) => route.fulfill({ json: { node: cluster.url(0), guest, token: "" } }), {
     times: 1,
   });
   await shop.waitForEvent("requestfailed");

@@ -24,7 +24,7 @@ final class Passes {
     private final JWSSigner signer;
 
     /** The node is null while none answers. */
-    record Pass(@Nullable URI node, String token) {}
+    record Pass(@Nullable URI node, String guest, String token) {}
 
     Passes(Calls calls, List<URI> nodes, String tokenKey) throws JOSEException {
         this.calls = calls;
@@ -44,7 +44,7 @@ final class Passes {
         } catch (JOSEException e) {
             throw new IllegalStateException(e);
         }
-        return new Pass(firstThatAnswers(), token.serialize());
+        return new Pass(firstThatAnswers(), customer, token.serialize());
     }
 
     /** Stands in for the load balancer that a real shop would name. */

@@ -29,10 +29,24 @@ export class Checkout {
     }
   }
 
-  /** The only way to a new key. The basket is emptied, so that no repeated press can buy it again. */
   startNew() {
     if (this.now.state === "placed") {
-      this.change({ key: newKey(), state: "open", quantities: {} });
+      this.#empty({});
     }
+  }
+
+  /** A key counts only for its customer, so under another it would buy the same basket again. */
+  belongTo(guest) {
+    const { guest: before = guest, state } = this.now;
+    if (before !== guest && state !== "open") {
+      this.#empty({ guest, orphaned: state === "sent" });
+    } else if (this.now.guest !== guest) {
+      this.change({ guest });
+    }
+  }
+
+  /** The only way to a new key. The basket is emptied, so that no repeated press can buy it again. */
+  #empty(fields) {
+    this.change({ key: newKey(), state: "open", quantities: {}, ...fields });
   }
 }

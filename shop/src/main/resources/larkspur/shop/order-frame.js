@@ -1,6 +1,4 @@
 // The shopper's page, in a frame, from whichever node answers.
-import { request } from "./http.js";
-
 const RENEW_MS = 60_000;
 
 export class OrderFrame {
@@ -28,14 +26,12 @@ export class OrderFrame {
   }
 
   /** A new fragment hands the page its token without a reload, and makes it look for new orders. The frame must be drawn. */
-  async renew(always) {
-    const { node, token } = await request("/api/pass");
+  renew({ node, token }, always) {
     const failed = !this.showing && !this.#loading;
     if (node && (always || failed || node !== this.node || Math.abs(Date.now() - this.#sentAt) > RENEW_MS)) {
       this.showing &&= node === this.node;
       [this.node, this.#sentAt, this.#loading] = [node, Date.now(), !this.showing];
       this.element.contentWindow.location.replace(`${node}/orders#token=${token}&orders=${this.#listed}`);
     }
-    return node !== null;
   }
 }

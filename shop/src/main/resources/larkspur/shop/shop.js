@@ -17,6 +17,10 @@ const POLL_EVERY_MS = 3000;
 const SCROLL_AFTER_MS = 700;
 const INVALID = 400;
 const NO_RECEIPT = { tone: "plain", text: "" };
+const ORPHANED = {
+  tone: "warn",
+  text: "Your last order may have been placed, but we can't look it up: this browser has lost the shop's cookie. A new order will be charged too.",
+};
 /** By the checkout's state. */
 const RECEIPTS = {
   open: NO_RECEIPT,
@@ -42,8 +46,10 @@ let hasCookie = false;
 let trouble = "";
 
 async function renewPass(always) {
-  reachable = await frame.renew(always);
-  hasCookie = true;
+  const pass = await request("/api/pass");
+  checkout.belongTo(pass.guest);
+  frame.renew(pass, always);
+  [reachable, hasCookie] = [pass.node !== null, true];
 }
 
 async function attempt(work) {
@@ -97,7 +103,7 @@ async function buy(event) {
   const basket = { key, items, name, declinedCard: card === "declined", undeliverable: address === "nowhere" };
   [placing, answer] = [true, null];
   // Saved before the request leaves, since the page may be reloaded before the answer comes. The form is locked until then.
-  checkout.change({ state: "sent" });
+  checkout.change({ state: "sent", orphaned: false });
   document.querySelector("#place").focus();
   draw();
   try {
@@ -118,9 +124,12 @@ async function buy(event) {
   await attempt(() => renewPass(true));
 }
 
-function receipt({ key, state }) {
+function receipt({ key, state, orphaned }) {
   if (placing) {
     return NO_RECEIPT;
+  }
+  if (orphaned) {
+    return ORPHANED;
   }
   return answer?.key === key && answer.state === state ? answer : RECEIPTS[state];
 }
