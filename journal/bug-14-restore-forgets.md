@@ -26,7 +26,7 @@ Take two histories with the same copy, the same ledgers and the same requests af
 - If the order did reach a provider, the ledger has it under an id that no node knows, and a look-up needs the id. A repeated key could only find it if ids followed from keys. They follow from the time, and lists, the archive and
   the feed are ordered by them. Even then a look-up returns no basket, and every new order after a cold start would need a look-up before its 202, which an outage of payment would turn into a refusal.
 
-Seed 201958 then showed one version for two states: a clock that was an hour ahead at one cold start left the version above the time at the next. The time is now payment's, and a version that is already above it leaps by a random amount.
+Seed 201958 then showed one version for two states: a clock that was an hour ahead at one cold start left the version above the time at the next. The time is now payment's, and a version that is already above it leaps to that time plus whole days. My first try was a random leap, which 4 of 2,400 seeds showed to fall after a restore.
 
 ## Finished orders
 

@@ -25,10 +25,10 @@ import larkspur.rules.Transaction;
 
 /** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
 public final class StoredOrder {
-    /** More than an order changes between a copy and its restore. */
-    private static final long LEAST_LEAP = 1000;
+    /** Two readings of the provider's clock may be out of order by less than this. */
+    private static final long CLOCK_SLACK_MILLIS = 5000;
 
-    private static final long MOST_LEAP = 100_000_000;
+    private static final long DAY_MILLIS = 86_400_000;
 
     private final Transaction tx;
     private final Subject subject;
@@ -169,11 +169,13 @@ public final class StoredOrder {
 
     /**
      * The state may be an old copy, whose next versions readers have already seen. No order changes once a millisecond for long, so
-     * the time is above all of them, also if the copy was restored before. If a wrong clock has spoilt that, chance keeps them apart.
+     * the time is above all of them, also if the copy was restored before. If a wrong clock has put the version
+     * above the time, whole days are added, so that later cold starts still give higher versions.
      */
     private long versionAfterColdStart(long version) {
         long now = tx.providerMillis();
-        return now > version + LEAST_LEAP ? now : version + tx.random().nextLong(LEAST_LEAP, MOST_LEAP);
+        long lead = version - now;
+        return lead < CLOCK_SLACK_MILLIS ? Math.max(version, now) : now + (lead / DAY_MILLIS + 1) * DAY_MILLIS;
     }
 
     private void write() {
