@@ -24,3 +24,9 @@
 
 If payment is down and the warehouse shows a booking, or both are down, the order reads `charge: unknown` and can't be cancelled. In one history the nodes were restarted. In another the order was captured and the nodes were then restored from a copy.
 The disks and every answer that can be had are the same in both, so `uncharged` would be false in one of them. `oneThatWasBookedSinceTheCopyClaimsNothingWhilePaymentIsDown` plays the second.
+
+## What the fix broke
+
+The outside check's `restore` scenario found it. An order was pending in the copy, and got stuck after the restore while the providers were down. Its look-up then showed the progress of the lost time, which intake took for a forgotten replay. So it was replayed with no operator, and got a second
+hold after the first had been voided. Treating such an order "exactly as one in an old copy" was the mistake. A step that gives up before its look-up now names no unused key, and without one only a capture moves the order. The budget also begins anew at the cold start, since the outage that the copy knew
+may have ended in the lost time. `oneThatGetsStuckBeforeItsLookUpWaitsForAnOperator` shows it. An order that was charged in the lost time and then gets stuck is still taken up by itself, and counts a replay.

@@ -57,7 +57,8 @@ def _charge_may_follow(a: str, b: str) -> bool:
 
 
 def _may_follow(a: View, b: View, replay_forgotten: bool) -> bool:
-    if b.version < a.version or not _charge_may_follow(a.charge, b.charge):
+    charged_again = (a.charge, b.charge) == ("failed", "charging") and b.replays > a.replays
+    if b.version < a.version or not (charged_again or _charge_may_follow(a.charge, b.charge)):
         return False
     if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
         return False

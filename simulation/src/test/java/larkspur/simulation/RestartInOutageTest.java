@@ -15,6 +15,7 @@ import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes start while a provider is down, so no order can be looked up there. */
 class RestartInOutageTest {
@@ -97,6 +98,29 @@ class RestartInOutageTest {
             shop.heal();
             shop.idle(70);
             assertThat(shop.executed()).containsExactlyInAnyOrder("authorize", "reserve", "release", "void");
+        });
+    }
+
+    /** It was pending in the copy, so what the providers show is no trace of a replay. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refuse book", ""})
+    void oneThatGetsStuckBeforeItsLookUpWaitsForAnOperator(String fault) {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(WAREHOUSE, "stock/TEAPOT", "{'units':" + (fault.isEmpty() ? 0 : 100) + "}");
+            shop.fail(fault.isEmpty() ? new String[0] : new String[] {fault});
+            shop.idle(PARKING_SECONDS);
+            restoreWith(shop, copy, PAYMENT);
+            shop.idle(PARKING_SECONDS);
+            shop.heal();
+            shop.idle(70);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReplays)
+                    .containsExactly("stuck", 0);
+            assertThat(shop.executed()).containsOnlyOnce("authorize");
         });
     }
 

@@ -52,6 +52,7 @@ public final class Dispatcher {
 
     private final Lanes forward;
     private final List<Task> arrivals = new ArrayList<>();
+    private final long beganMillis;
     private boolean polling;
     private boolean failingElsewhere;
 
@@ -65,6 +66,7 @@ public final class Dispatcher {
         this.outlet = outlet;
         this.caller = outlet.caller();
         this.ledgers = ledgers;
+        this.beganMillis = store.elapsedMillis();
         this.inherited = inherited;
         this.handover = new VerdictHandover(store.world().loop(), router, store.id());
         this.outage = new OutageTimer(store, outlet);
@@ -232,7 +234,7 @@ public final class Dispatcher {
                 retryIn(task, wait);
             }
         } else if (isForward(task.call)) {
-            long nextIn = Math.clamp(outlet.retryBudget().toMillis() - failing, 0, wait);
+            long nextIn = Math.clamp(outlet.retryBudget().toMillis() - spentMillis(task), 0, wait);
             store.attempt(tx -> caller.onDelayed(
                     tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
             retryIn(task, nextIn);
@@ -398,7 +400,14 @@ public final class Dispatcher {
 
     private boolean wasSpent(Task task, long millisAgo) {
         return isForward(task.call)
-                && failingMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
+                && spentMillis(task) - millisAgo >= outlet.retryBudget().toMillis();
+    }
+
+    /** The outage that a call knew before a cold start may have ended at a time which a restore has forgotten. */
+    private long spentMillis(Task task) {
+        return needsReconciling(task.call)
+                ? Math.min(failingMillis(task), store.elapsedMillis() - beganMillis)
+                : failingMillis(task);
     }
 
     /** Until a call has failed itself, only an outage spends its budget. Waiting for a turn at a healthy provider is free. */

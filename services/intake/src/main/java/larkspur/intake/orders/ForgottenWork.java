@@ -27,7 +27,10 @@ final class ForgottenWork {
         if (!order.isRenewing() && order.step != Step.PAYMENT) {
             return ledger;
         }
-        return paymentsNextTry() == 0 ? ledger.withoutDeclines() : ledger.withoutDeclinesBefore(paymentsNextKey());
+        if (nextTry() != 0) {
+            return ledger.withoutDeclinesBefore(nextKey());
+        }
+        return ledger.isCancelled() ? ledger : ledger.withoutDeclines();
     }
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
@@ -35,7 +38,8 @@ final class ForgottenWork {
         if (ledger.capture().isPresent()) {
             return true;
         }
-        if (hasUnreadNews()) {
+        // If the step was behind when it gave up, what the providers show may be work from before that.
+        if (hasUnreadNews() || nextTry() == 0) {
             return false;
         }
         if (order.isRenewing()) {
@@ -75,14 +79,14 @@ final class ForgottenWork {
     }
 
     private boolean hasLaterHold() {
-        return paymentsNextTry() != 0 && ledger.hasHoldSince(paymentsNextKey());
+        return nextTry() != 0 && ledger.hasHoldSince(nextKey());
     }
 
-    private CallKey paymentsNextKey() {
-        return CallKey.after(paymentsNextTry() - 1);
+    private CallKey nextKey() {
+        return CallKey.after(nextTry() - 1);
     }
 
-    private int paymentsNextTry() {
+    private int nextTry() {
         return order.renewal == null ? order.parkedBeforeTry : order.renewal.parkedBeforeTry();
     }
 }

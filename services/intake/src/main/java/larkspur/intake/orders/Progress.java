@@ -245,11 +245,13 @@ public final class Progress {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), true);
             reach(order, state, parked.step());
             stick(order, state, parked.reason());
+            // A step that has not looked the order up can't say which keys are unused.
+            int nextTry = work.reconcile() && !state.isRenewing() ? 0 : parked.nextTry();
             if (state.renewal != null) {
-                state.renewal = state.renewal.parkedBefore(parked.step() == Step.PAYMENT ? parked.nextTry() : 0);
+                state.renewal = state.renewal.parkedBefore(parked.step() == Step.PAYMENT ? nextTry : 0);
             } else if (parked.step() == state.step) {
                 state.parkedClean = parked.clean();
-                state.parkedBeforeTry = parked.nextTry();
+                state.parkedBeforeTry = nextTry;
             }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;

@@ -172,6 +172,9 @@ public final class Reconciler {
             state.unverified = !state.isFinal() && ledger.wasConfirmed();
             state.incarnation = order.tx().incarnation();
             state.unchargedIn = ledger.wasConfirmed() ? 0 : order.tx().incarnation();
+            if (stuck && state.hold == Hold.NONE && ledger.hasUnreversedHold()) {
+                state.hold = Hold.UNKNOWN;
+            }
             state.reconciled |= !ledger.verdicts().isEmpty();
             if (!state.isFinal() && state.step != Step.PAYMENT) {
                 // The hold of an order that has been called off is as good as voided.
