@@ -18,4 +18,7 @@ has no known call would have refused the commonest one: putting a proxy in befor
 
 **Cost.** A node can't move to an address that doesn't answer. Founders must begin with the same addresses. The file `regions` has a new format.
 
-**Not covered.** An address that stays the same and comes to lead elsewhere, and a copy of the records that is under a few minutes old.
+**What a tester of the fix found.** Founders of release 0.2.0 that each had an address of their own refused each other after the upgrade, so such regions are now marked as inherited. And a node
+that had joined could start from its remembered list and call the old records, so founders now hold it to their addresses too. `RegionMovesTest` has both.
+
+**Not covered.** Two joined nodes with a stale list, which connect to each other. An address that stays the same and comes to lead elsewhere, and a copy of the records that is under a few minutes old.

@@ -15,12 +15,15 @@ import larkspur.transport.Urls;
 /**
  * The providers' regions, as nodes compare them. A customer's region is chosen by its place in the list, so a node with another
  * number or order of regions, or with an address that leads elsewhere, would look a call up where it was never made, and make it
- * again. Two founders must therefore share an address for each region: the present one, or one that it has {@linkplain RegionMoves
- * moved} from. A node that joined has its list from a founder, from before or after a move.
+ * again. A founder must therefore share an address for each region with each peer: the present one, or one that it has {@linkplain
+ * RegionMoves moved} from. Two nodes that joined have their lists from founders, from before or after a move.
  */
 record ProviderRegions(Regions regions, boolean founder) implements Terms {
     private static final String FORMAT = "2";
     private static final String FOUNDER = "founder";
+
+    /** Stands among a region's addresses for those that the other founders had under release 0.2.0. */
+    private static final String INHERITED = "*";
 
     /** A founder must have stored its regions by now. */
     static ProviderRegions of(NodeSettings settings) {
@@ -61,9 +64,9 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
         if (parts.size() != 4 || !parts.getFirst().equals(FORMAT)) {
             return Optional.of("the other list of provider regions is not in format " + FORMAT);
         }
-        boolean founders = founder && parts.get(1).equals(FOUNDER);
-        return conflict(ProviderKind.PAYMENT, parts.get(2), founders)
-                .or(() -> conflict(ProviderKind.WAREHOUSE, parts.get(3), founders));
+        boolean otherFounder = parts.get(1).equals(FOUNDER);
+        return conflict(ProviderKind.PAYMENT, parts.get(2), otherFounder)
+                .or(() -> conflict(ProviderKind.WAREHOUSE, parts.get(3), otherFounder));
     }
 
     private String text(ProviderKind provider) {
@@ -72,7 +75,7 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
                 .collect(Collectors.joining(","));
     }
 
-    private Optional<String> conflict(ProviderKind provider, String text, boolean founders) {
+    private Optional<String> conflict(ProviderKind provider, String text, boolean otherFounder) {
         List<List<String>> own =
                 provider.in(regions).stream().map(ProviderRegions::addresses).toList();
         List<List<String>> other = Stream.of(text.split(",", -1))
@@ -89,14 +92,22 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
                 return Optional.of("the regions in %s are in another order, with %s as region %s here"
                         .formatted(provider.option, here, region));
             }
-            if (founders && Collections.disjoint(own.get(region), other.get(region))) {
+            if ((founder || otherFounder)
+                    && Collections.disjoint(own.get(region), other.get(region))
+                    && !admits(own.get(region), other.get(region), otherFounder)
+                    && !admits(other.get(region), own.get(region), founder)) {
                 return Optional.of(("%s has %s here and another address there, and nothing has shown that they lead to"
-                                + " the same records. Start the founder that is wrong with the others' list, and without"
-                                + " its file '%s'")
+                                + " the same records. Restart a node that joined. Start a founder that is wrong with the"
+                                + " others' list, and without its file '%s'")
                         .formatted(provider.option, here, RegionsFile.NAME));
             }
         }
         return Optional.empty();
+    }
+
+    /** A founder of 0.2.0 takes the word of a node that has its address from a founder, or has shown that it leads to one's records. */
+    private static boolean admits(List<String> region, List<String> peers, boolean peerIsFounder) {
+        return region.contains(INHERITED) && (!peerIsFounder || peers.size() > 1);
     }
 
     private static boolean lists(List<List<String>> regions, String address) {
@@ -104,9 +115,9 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
     }
 
     private static List<String> addresses(Region region) {
-        return Stream.of(region.getUrl(), region.getFormerUrl())
+        Stream<String> known = Stream.of(region.getUrl(), region.getFormerUrl())
                 .filter(url -> !url.isEmpty())
-                .map(ProviderRegions::address)
-                .toList();
+                .map(ProviderRegions::address);
+        return (region.getInherited() ? Stream.concat(known, Stream.of(INHERITED)) : known).toList();
     }
 }

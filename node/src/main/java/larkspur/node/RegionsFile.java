@@ -94,7 +94,11 @@ record RegionsFile(Path dataDir) {
             URI like = URI.create(own.get(Math.min(index, own.size() - 1)).getUrl());
             URI url = URI.create(like.getScheme() + "://" + addresses[index] + like.getRawPath());
             Checks.requireHttp(NAME, url);
-            return Region.newBuilder().setUrl(url.toString()).setCalled(true).build();
+            return Region.newBuilder()
+                    .setUrl(url.toString())
+                    .setCalled(true)
+                    .setInherited(true)
+                    .build();
         });
         return List.of(regions);
     }

@@ -116,6 +116,29 @@ class RegionMovesTest {
         assertThat(objection(regions("a:80/"), regions("A"))).isEmpty();
     }
 
+    @Test
+    void foundersOfTheLastReleaseKeepAnAddressEach() throws Exception {
+        List<Regions> upgraded = new ArrayList<>();
+        for (String host : List.of("a", "a2")) {
+            Files.writeString(folder.resolve("regions"), "1 payment:80 " + host + ":80\n");
+            upgraded.add(start(host, null));
+        }
+        assertThat(objection(upgraded.get(0), upgraded.get(1))).isEmpty();
+        assertThat(objectionToJoined(upgraded.get(0), regions("a2"))).isEmpty();
+        assertThat(objection(upgraded.get(0), regions("staging"))).isPresent();
+    }
+
+    @Test
+    void aNodeThatJoinedMayLagOneMoveBehindButNotCallOtherRecords() throws Exception {
+        Regions moved = start("a2", "a");
+        assertThat(objectionToJoined(moved, regions("a"))).isEmpty();
+        assertThat(objectionToJoined(moved, regions("staging"))).isPresent();
+    }
+
+    private static Optional<String> objectionToJoined(Regions founders, Regions joined) {
+        return new ProviderRegions(founders, true).objectionTo(new ProviderRegions(joined, false).text());
+    }
+
     private Regions start(String own, String running) throws Exception {
         RegionMoves moves = new RegionMoves(
                 new RegionsFile(folder),

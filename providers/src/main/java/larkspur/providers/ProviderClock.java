@@ -5,8 +5,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import larkspur.events.Operation;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
@@ -18,7 +21,8 @@ import larkspur.transport.HttpResponse;
  * whatever this node's says. For the loop's thread.
  *
  * <p>A date has whole seconds, so it only bounds the time. The node's own clock is finer, and is used while it lies within the bounds.
- * Otherwise the lower bound is, so that no hold is given up early.
+ * Otherwise the lower bound is, so that no hold is given up early. Where regions disagree, the node's own clock is used if
+ * any of them bears it out, and otherwise the latest.
  *
  * <p>An error may be a proxy's, and a cached answer is old, so neither sets the time. Until the provider itself has answered, they can
  * only make it later than the node's own, since booking on a hold that has ended is worse than giving one up.
@@ -36,10 +40,15 @@ public final class ProviderClock implements InstantSource {
 
     private static final HttpRequest PROBE = HttpProvider.healthCheck(Operation.AUTHORIZE);
 
+    /** On a region's time less the loop's. */
+    private record Bounds(long least, long most, long since) {}
+
     private final class Watched implements HttpClient {
+        private final int region;
         private final HttpClient client;
 
-        Watched(HttpClient client) {
+        Watched(int region, HttpClient client) {
+            this.region = region;
             this.client = client;
         }
 
@@ -48,7 +57,7 @@ public final class ProviderClock implements InstantSource {
             long sent = steadyMillis();
             client.send(request, timeout, result -> {
                 if (result instanceof HttpResponse response) {
-                    hear(response, sent);
+                    hear(region, response, sent);
                 }
                 callback.accept(result);
             });
@@ -63,12 +72,10 @@ public final class ProviderClock implements InstantSource {
     private final Loop loop;
     private final InstantSource own;
 
-    /** The provider's time less the loop's. */
-    private long leastOffset = UNBOUNDED;
+    /** By region, since their clocks may differ. */
+    private final Map<Integer, Bounds> bounds = new HashMap<>();
 
-    private long mostOffset = Long.MAX_VALUE / 2;
     private long hearsayOffset = UNBOUNDED;
-    private long boundsSince;
     private String lastDate = "";
     private long lastDateMillis;
     private boolean everAnswered;
@@ -81,8 +88,9 @@ public final class ProviderClock implements InstantSource {
 
     /** Returns the same clients, whose answers set this clock. A node may have no calls to make, so it also probes them in turn. */
     public List<HttpClient> watch(List<HttpClient> regions) {
-        List<HttpClient> watched =
-                regions.stream().<HttpClient>map(Watched::new).toList();
+        List<HttpClient> watched = IntStream.range(0, regions.size())
+                .<HttpClient>mapToObj(region -> new Watched(region, regions.get(region)))
+                .toList();
         probeIfQuiet(watched, 0);
         return watched;
     }
@@ -99,10 +107,14 @@ public final class ProviderClock implements InstantSource {
     public long millis() {
         long steady = steadyMillis();
         long offset = own.millis() - steady;
-        if (leastOffset == UNBOUNDED) {
-            return steady + Math.max(offset, hearsayOffset);
+        long latest = bounds.isEmpty() ? Math.max(offset, hearsayOffset) : UNBOUNDED;
+        for (Bounds region : bounds.values()) {
+            if (region.least <= offset && offset <= region.most) {
+                return steady + offset;
+            }
+            latest = Math.max(latest, region.least);
         }
-        return steady + (leastOffset <= offset && offset <= mostOffset ? offset : leastOffset);
+        return steady + latest;
     }
 
     @Override
@@ -110,7 +122,7 @@ public final class ProviderClock implements InstantSource {
         return Instant.ofEpochMilli(millis());
     }
 
-    private void hear(HttpResponse response, long sent) {
+    private void hear(int region, HttpResponse response, long sent) {
         everAnswered = true;
         answered = true;
         String date = response.headers().get("date");
@@ -125,15 +137,16 @@ public final class ProviderClock implements InstantSource {
         }
         long most = lastDateMillis + DATE_LAG_MILLIS - sent;
         // An answer that lay in a frozen node says little, and must not replace better bounds that it agrees with.
-        boolean replaces = now - boundsSince > FRESH.toMillis() && now - sent < DATE_LAG_MILLIS;
-        if (replaces || least > mostOffset || most < leastOffset) {
-            leastOffset = least;
-            mostOffset = most;
-            boundsSince = now;
-        } else {
-            leastOffset = Math.max(leastOffset, least);
-            mostOffset = Math.min(mostOffset, most);
-        }
+        Bounds was = bounds.get(region);
+        boolean keeps = was != null
+                && least <= was.most
+                && most >= was.least
+                && (now - was.since <= FRESH.toMillis() || now - sent >= DATE_LAG_MILLIS);
+        bounds.put(
+                region,
+                was == null || !keeps
+                        ? new Bounds(least, most, now)
+                        : new Bounds(Math.max(was.least, least), Math.min(was.most, most), was.since));
     }
 
     private boolean parse(String date) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
@@ -13,6 +14,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderClockTest {
     private static final String DATE = "Tue, 12 Jan 2027 09:30:00 GMT";
@@ -71,6 +73,34 @@ class ProviderClockTest {
 
         answer(503, Headers.of("date", DATE.replace("09:", "10:")));
         assertThat(clock.instant()).isEqualTo(DATED.plusSeconds(3600));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"08:", "10:"})
+    void oneRegionsWrongClockDoesNotOutvoteAnotherAndTheNodes(String hour) {
+        hearRegions(DATE, DATE.replace("09:", hour));
+
+        assertThat(clock.instant()).isEqualTo(own);
+    }
+
+    /** There is one time for all regions, so the holds of one of these two are judged an hour off. */
+    @Test
+    @ExpectedToFail(
+            value = "The holds of a region whose clock differs from the others' are judged by the wrong one",
+            withExceptions = AssertionError.class)
+    void theTimeIsNotBehindAnyRegions() {
+        hearRegions(DATE, DATE.replace("09:", "10:"));
+
+        assertThat(clock.instant()).isAfterOrEqualTo(DATED.plusSeconds(3600));
+    }
+
+    private void hearRegions(String... dates) {
+        List<HttpClient> regions = Stream.of(dates)
+                .<HttpClient>map(date ->
+                        (_, _, then) -> then.accept(new HttpResponse(200, Headers.of("date", date), new byte[0])))
+                .toList();
+        clock.watch(regions)
+                .forEach(region -> region.send(HttpRequest.get("/", Headers.NONE), Duration.ofSeconds(1), _ -> {}));
     }
 
     private void answer(String date) {
