@@ -12,4 +12,7 @@ Storing the topic with the shard would have needed a command to change it. This 
 
 **Test.** `FeedTest.noEventLeavesWhileOneNodeHasAnotherTopic`.
 
+**Still open.** A new model tester gave one node the brokers of another Kafka cluster, which had the topic, and lost that node's events in the same way. Lists of brokers may rightly differ, so nodes
+would have to compare Kafka's cluster id, which a node learns only once it connects. There was no time. `FeedTest.noEventLeavesWhileOneNodeHasAnotherKafkaCluster` is expected to fail.
+
 **Cost.** With the feed on, four small messages a second to each such peer. One node's slip holds back the events of every shard that it has a replica of.

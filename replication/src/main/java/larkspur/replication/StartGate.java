@@ -254,7 +254,7 @@ final class StartGate {
 
     /**
      * Whether this replica can vouch for the group's log: it has caught up with a peer that could, or it has applied a write of a
-     * leader that it has heard from or that was elected since it started. That leader's first write recorded the cold start, if there was one.
+     * leader that it has heard from since it caught up, or that was elected since it started. That leader's first write recorded the cold start, if there was one.
      */
     boolean hasStayedUp() {
         return isPastFloor() && stayedUp;
@@ -284,9 +284,9 @@ final class StartGate {
             return false;
         }
         learnEpochs(message.getEpochsList());
-        if (message.hasAppend()) {
-            // Its peers may have elected this leader before this gate opened. No process leads a term from before its
-            // own start.
+        if (message.hasAppend() && isPastFloor()) {
+            // Its peers may have elected this leader before this gate opened. Below the floor it proves nothing,
+            // since the peers may yet be restored, and lower the floor to what this replica has.
             firstLiveTerm = Math.min(firstLiveTerm, message.getTerm());
         }
         return !message.hasVoteRequest()

@@ -166,6 +166,23 @@ class FeedTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Nodes don't compare which Kafka cluster their brokers belong to",
+            withExceptions = AssertionError.class)
+    void noEventLeavesWhileOneNodeHasAnotherKafkaCluster() {
+        withFeed((shop, topic) -> {
+            topic.setups.put(1, Feed.Setup.to((_, then) -> then.accept(Sink.Outcome.SENT), "orders"));
+            restartInTurn(shop);
+            shop.sell(1);
+            shop.idle(5);
+            topic.setups.clear();
+            restartInTurn(shop);
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
     void offDiscardsAndCountsAndOnTellsOnlyOfLaterOrders() {
         withFeed((shop, topic) -> {
             topic.failingShare = 1;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
+import larkspur.replication.Limits;
 import larkspur.replication.Stores;
 import org.junit.jupiter.api.Test;
 
@@ -14,13 +15,16 @@ import org.junit.jupiter.api.Test;
 class ColdStartTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
     private static final int LATE = 1;
+    private static final Limits LONG_LOG = new Limits(1 << 20, 32, 64 << 20, Duration.ofSeconds(30), 1 << 16, 1);
 
     private record Term(int node, boolean cold) {}
 
     private final Simulation simulation = new Simulation(1);
     private final History history = new History();
     private final List<Term> terms = new ArrayList<>();
-    private final SimulatedCluster cluster = new SimulatedCluster(simulation, Office.TINY, this::boot);
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, LONG_LOG, this::boot);
+    /** A clerk would object to the writes that a restore has lost. */
+    private boolean writing = true;
 
     @Test
     void aReplicaWhoseGateOpenedAfterTheFirstElectionHasStayedUpToo() {
@@ -40,11 +44,49 @@ class ColdStartTest {
         assertThat(terms.get(1)).isEqualTo(new Term(LATE, false));
     }
 
+    @Test
+    void aReplicaThatHadNotCaughtUpWhenItsPeersWereRestoredVouchesForNothing() {
+        NODES.forEach(cluster::start);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        List<SimulatedDisk> copies =
+                NODES.stream().map(node -> cluster.disk(node).backUp()).toList();
+        long copied = commitIndexOf(0);
+        simulation.runFor(Duration.ofSeconds(20));
+
+        restore(2, copies);
+        simulation.runUntil(() -> commitIndexOf(2) > copied + 10, Office.PATIENCE);
+        simulation.network().isolate(2);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(cluster.stores(2).status().getFirst().ready()).isFalse();
+        restore(0, copies);
+        restore(LATE, copies);
+        cluster.stores(LATE).holdGates(false);
+        terms.clear();
+        writing = false;
+        simulation.network().heal();
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+
+        assertThat(terms.getFirst().cold()).isTrue();
+    }
+
+    private void restore(int node, List<SimulatedDisk> copies) {
+        cluster.kill(node);
+        cluster.disk(node).restore(copies.get(node));
+        cluster.start(node);
+    }
+
+    private long commitIndexOf(int node) {
+        return cluster.stores(node).status().getFirst().commitIndex();
+    }
+
     private void boot(SimulatedProcess process, Stores stores) {
         stores.holdGates(process.node() == LATE);
         stores.place(new GroupId("test", 0), Assignment.founding(NODES), store -> {
             terms.add(new Term(process.node(), store.isColdStart()));
-            return new Clerk(store, process.loop(), simulation.newRandom(), history, Duration.ofMillis(4));
+            return !writing
+                    ? new Idler()
+                    : new Clerk(store, process.loop(), simulation.newRandom(), history, Duration.ofMillis(4));
         });
     }
 }
