@@ -17,7 +17,7 @@ the peers' greeting, in every message of the directory and of a start gate, and 
 - Formatting every folder with one id, as Kafka does: three folders that are formatted again are a second cluster with the right id.
 - Learning the id only over HTTP from the other founders: a founder whose peers have all joined later would wait for ever. So it comes with the map.
 - Deriving an old cluster's id from its secret and shape gives the two clusters of the bug the same id.
-- Trusting `cluster-id` alone: `rm -r */` leaves it. A folder with no replica loses its id unless `init` has only just made it.
+- Trusting `cluster-id` alone: `rm -r */` leaves it. A folder with no replica and no map loses its id unless `init` has only just made it.
 
 **Tests.** `IdentityTest`, `DataFolderTest`, and `StartingIT.onlyInitFoundsAClusterAndItsNodesTakeNoFolderOfAnother`.
 

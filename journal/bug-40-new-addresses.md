@@ -7,6 +7,6 @@
 **Cause.** An address entered the map only through the directory's leader, which its replicas needed the addresses to elect.
 
 **Fix.** `Addresses` keeps what a node says of itself, in a heartbeat or an application, for 30 s, and briefings pass that on once. Passing on only what was heard
-first hand keeps an old address from going round. A node that has moved and finds no leader calls on the founders, whose addresses come from the options.
+first hand keeps an old address from going round. A node that finds no leader calls on the founders, whose addresses come from the options.
 
 **Test.** `MishapsTest.aClusterWhoseDirectoryIsOnNodesThatJoinedStartsAtNewAddresses`. It cost nothing that was measured.

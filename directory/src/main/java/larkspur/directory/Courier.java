@@ -9,7 +9,6 @@ import java.util.random.RandomGenerator;
 import larkspur.directory.v1.Briefing;
 import larkspur.directory.v1.DirectoryMessage;
 import larkspur.directory.v1.Heartbeat;
-import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Seat;
 import larkspur.directory.v1.Stamp;
 import larkspur.platform.Loop;
@@ -112,12 +111,6 @@ final class Courier {
                 message.setFormat(FORMAT).setStamp(stamps.get()).build());
     }
 
-    private boolean hasMoved() {
-        Profile own = heartbeats.get().getProfile();
-        return atlas.seats().stream()
-                .noneMatch(seat -> seat.getProfile().getPeer().equals(own.getPeer()));
-    }
-
     private void step() {
         askedInThisStep.clear();
         if (loop.nanoTime() - dueNanos >= 0) {
@@ -126,9 +119,9 @@ final class Courier {
             if (!answered) {
                 leader = null;
             }
-            if (leader == null && hasMoved()) {
-                // The founders' addresses come from the options, so they are the one place where nodes that have moved
-                // can meet.
+            if (leader == null) {
+                // The founders' addresses come from the options. So nodes that have moved meet there, and those that
+                // were left out of a restore learn of it there.
                 atlas.seats().stream()
                         .limit(atlas.founding().founders().size())
                         .filter(seat -> seat.getState() != Seat.State.GONE)

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
     public static final GroupId GROUP = new GroupId("directory", 0);
 
-    private static final int HEARTBEATS_IN_TOUCH = 5;
+    static final int HEARTBEATS_IN_TOUCH = 5;
 
     static final String NO_CLUSTER =
             "This node's data folder belongs to no cluster, and no node of one has answered. If the"
@@ -331,10 +331,13 @@ public final class Directory {
             return false;
         }
         vetting.noteApart(from, stamp);
-        if (Vetting.prevails(stamp, vetting.stamp())) {
+        if (vetting.prevails(stamp, vetting.stamp(), from)) {
             abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
-        } else if (Vetting.prevails(vetting.stamp(), stamp)) {
+        } else if (vetting.prevails(vetting.stamp(), stamp, from)) {
             dismiss(from, stamp);
+        } else {
+            // The two may have no other reason to speak again.
+            self.loop().schedule(Courier.heartbeatPeriod(atlas), () -> courier.ask(from));
         }
         return true;
     }
@@ -380,6 +383,9 @@ public final class Directory {
                 }
             }
             case BRIEFING -> {
+                if (message.getBriefing().hasLeader() && message.getBriefing().getLeader() == from) {
+                    vetting.heardLeader();
+                }
                 addresses.hearOf(message.getBriefing().getMovedMap());
                 courier.briefed(from, version, message.getBriefing());
             }

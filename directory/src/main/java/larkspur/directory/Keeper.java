@@ -61,6 +61,7 @@ final class Keeper implements Store.Leader {
     private long review;
     private long seatsChangedAt;
     private boolean current = true;
+    private boolean hasSealed;
 
     /** @param own this node's map */
     Keeper(Atlas own, Store store, Resident self, Audience audience) {
@@ -74,8 +75,8 @@ final class Keeper implements Store.Leader {
         if ((store.isColdStart() || rowsAreBehind) && !atlas.history().isApartFrom(own.history())) {
             ledger.beginEra(own, self.random());
         }
-        News stored = atlas.since(0);
-        store.whenCommitted(() -> audience.confirm(stored));
+        // Makes this tick seal.
+        store.whenCommitted(() -> {});
         loop.schedule(period(), this::review);
     }
 
@@ -122,6 +123,12 @@ final class Keeper implements Store.Leader {
 
     @Override
     public void sealing() {
+        if (!hasSealed) {
+            // Only now, since whatever else joins the era's entry has the era's version too.
+            hasSealed = true;
+            News whole = atlas.since(0);
+            store.whenCommitted(() -> audience.confirm(whole));
+        }
         ledger.seal((news, concerned) -> {
             audience.adopt(news);
             concerned.stream().filter(this::isPresent).forEach(node -> audience.brief(node, heardOf(node).version));

@@ -37,7 +37,9 @@ final class Vetting {
     private final long startedNanos;
     private final Map<Integer, Long> contradictedSinceNanos = new HashMap<>();
     private final Set<Integer> refused = new HashSet<>();
+    private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
     private @Nullable Long confirmedNanos;
+    private @Nullable Long leaderHeardNanos;
 
     Vetting(Loop loop, Atlas atlas, Stores stores, int self) {
         this.loop = loop;
@@ -57,7 +59,9 @@ final class Vetting {
             stamp.setConfirmedMillis(
                     Duration.ofNanos(loop.nanoTime() - confirmedNanos).toMillis());
         }
-        return stamp.build();
+        return stamp.setLed(leaderHeardNanos != null
+                        && loop.nanoTime() - leaderHeardNanos < recently().toNanos())
+                .build();
     }
 
     /** This node leads the directory, and its map shows all that the directory has committed. */
@@ -78,10 +82,30 @@ final class Vetting {
         }
     }
 
-    /** Of two histories that are apart, the one that has been in use for longer goes on. */
-    static boolean prevails(Stamp one, Stamp other) {
+    /** The directory's leader has answered this node. */
+    void heardLeader() {
+        leaderHeardNanos = loop.nanoTime();
+    }
+
+    private Duration recently() {
+        return Courier.heartbeatPeriod(atlas).multipliedBy(Directory.HEARTBEATS_IN_TOUCH);
+    }
+
+    /**
+     * Of two histories that are apart, the one whose directory is at work goes on, or else the one that has been in use for longer.
+     * A machine that thaws believes for a moment that its directory works, so two confirmed nodes first wait that out,
+     * unless the winner has only just been confirmed.
+     *
+     * @param node the other of the two nodes, whichever stamp is its
+     */
+    boolean prevails(Stamp one, Stamp other, int node) {
+        long apartNanos = loop.nanoTime() - apartSinceNanos.computeIfAbsent(node, _ -> loop.nanoTime());
         return one.hasConfirmedMillis()
-                && (!other.hasConfirmedMillis() || one.getConfirmedMillis() > other.getConfirmedMillis());
+                && one.getLed()
+                && (!other.hasConfirmedMillis()
+                        || ((apartNanos > recently().toNanos()
+                                        || one.getConfirmedMillis() < recently().toMillis())
+                                && (!other.getLed() || one.getConfirmedMillis() > other.getConfirmedMillis())));
     }
 
     void noteApart(int node, Stamp other) {
@@ -114,7 +138,7 @@ final class Vetting {
         }
         // A backup has every node that held a replica then. Any other may have been left out of the restore.
         boolean holder = holdsAnything(node, atlas.berths().stream());
-        if (other.hasConfirmedMillis()) {
+        if (other.hasConfirmedMillis() && (holder || other.getLed())) {
             return holder || contradicting(news).findAny().isEmpty();
         }
         // If its map were true, the nodes that it names would have it too.

@@ -13,6 +13,7 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are empty, of another cluster, or left out of a restore. */
 class IdentityTest {
@@ -140,6 +141,42 @@ class IdentityTest {
         town.destroy(1);
         town.cluster.start(1);
         town.awaitSettledOn(0, 1, 2);
+    }
+
+    @Test
+    void aNodeThatHungThroughARestoreStopsWhenItThawsAndTheRestoredOnesGoOn() {
+        Town town = new Town(1, 3);
+        Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
+        town.join(0, 3);
+        town.awaitSettledOn(0, 1, 2, 3);
+        town.run(60);
+        town.cluster.process(3).pause();
+        town.restore(backup, FOUNDERS);
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+        town.cluster.process(3).resume();
+        town.run(30);
+        assertThat(town.stopped).containsOnlyKeys(3);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a folder is known by its map, and the two backups have the same one",
+            withExceptions = AssertionError.class)
+    void aLaterBackupOfOneNodeIsRefusedAfterAllWereRestoredFromAnEarlierOne() {
+        Town town = new Town(1, 3);
+        town.run(10);
+        Map<Integer, SimulatedDisk> monday = town.backUp(0, 1, 2);
+        town.run(30);
+        SimulatedDisk tuesday = town.cluster.disk(2).backUp();
+        town.restore(monday);
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+        town.cluster.kill(2);
+        town.cluster.disk(2).restore(tuesday);
+        town.cluster.start(2);
+        town.run(30);
+        assertThat(town.stopped).containsOnlyKeys(2);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -165,7 +166,11 @@ final class Town {
 
     /** Stops every node, and puts these disks back. Only the counts that commit from now on must be kept. */
     void restore(Map<Integer, SimulatedDisk> backup) {
-        directories.keySet().forEach(cluster::kill);
+        restore(backup, directories.keySet());
+    }
+
+    void restore(Map<Integer, SimulatedDisk> backup, Collection<Integer> toStop) {
+        toStop.forEach(cluster::kill);
         run(5);
         backup.forEach((node, disk) -> cluster.disk(node).restore(disk));
         committed.clear();

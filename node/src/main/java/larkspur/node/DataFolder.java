@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.stream.Stream;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.platform.PrivateFiles;
+import larkspur.platform.StorageFailure;
 import larkspur.storage.FileDisk;
 
 /** What is done with a node's folder as a whole, before its stores are opened. */
@@ -50,18 +53,22 @@ public final class DataFolder {
 
     /** Reads which cluster and history it is of. */
     static History identify(Path folder) {
+        for (Path part : List.of(folder.resolve("log"), folder.resolve(STORES))) {
+            if (Files.exists(part, LinkOption.NOFOLLOW_LINKS) && part.toFile().list() == null) {
+                throw new StorageFailure(part + " can't be listed. Mount its disk, or mend the link");
+            }
+        }
         try (FileDisk disk = new FileDisk(folder)) {
             if (isFromBeforeIds(folder) && ClusterId.load(disk).equals(ClusterId.NONE)) {
                 ClusterId.save(disk, ClusterId.UPGRADED);
             }
             History history = History.of(MapFile.load(disk));
-            boolean justFounded = history.version() == 0 && Files.isDirectory(folder.resolve(STORES));
-            if (hasReplicas(folder) || justFounded) {
+            if (history.version() > 0 || hasReplicas(folder) || Files.isDirectory(folder.resolve(STORES))) {
                 return history;
             }
-            // Nodes that had kept only their id and map would start the cluster again with no orders.
+            // A map says which groups have held data. With only their id, nodes would start the cluster again with no
+            // orders.
             disk.delete(ClusterId.FILE);
-            disk.delete("map");
             return History.of(MapFile.load(disk));
         }
     }

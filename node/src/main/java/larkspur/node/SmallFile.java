@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -48,9 +47,7 @@ record SmallFile(Path file, String unchecked) {
     /** Empty if it is missing, or the disk can't read it. */
     static Optional<byte[]> bytesOf(Path file) throws IOException {
         try {
-            return Optional.of(Files.readAllBytes(file));
-        } catch (NoSuchFileException _) {
-            return Optional.empty();
+            return Files.exists(file) ? Optional.of(Files.readAllBytes(file)) : Optional.empty();
         } catch (AccessDeniedException e) {
             throw e;
         } catch (IOException e) {

@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import larkspur.archive.FolderVault;
 import larkspur.directory.ClusterId;
+import larkspur.directory.History;
+import larkspur.directory.MapFile;
+import larkspur.directory.v1.News;
+import larkspur.storage.FileDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +31,17 @@ class DataFolderTest {
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(id);
         Files.delete(folder.resolve("stores"));
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
+    }
+
+    @Test
+    void aStartWhileTheReplicasAreNotMountedDeletesNothing() throws IOException {
+        try (FileDisk disk = new FileDisk(folder)) {
+            MapFile.save(
+                    disk, News.newBuilder().setCluster("ours").setVersion(5).build());
+        }
+        assertThat(DataFolder.identify(folder)).isEqualTo(new History("ours", List.of(), 5));
+        Files.createSymbolicLink(folder.resolve("log"), folder.resolve("unmounted"));
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("can't be listed");
     }
 
     @Test
