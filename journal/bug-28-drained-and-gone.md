@@ -1,6 +1,7 @@
 # `drained` came too soon, and `gone` was refused after it was done
 
-**Found by** the simulation and by reasoning, in earlier rounds. Both were reproduced in the simulation before the fix.
+**Found by** the simulation and by reasoning, in earlier rounds. The test of `drained` was seen to fail without its fix. That of `gone` was not: it passed with
+both this fix and `GoneCheck` taken out, and was not run with this one alone taken out.
 
 **`drained`.** When a move was called off and the target was again the group's members, the map took the group at its word, while a leader with the older map
 could still add the node. Now such a group commits its members again under the new plan (`Assignment.recordPlan`), which bars the old one, and the node is
