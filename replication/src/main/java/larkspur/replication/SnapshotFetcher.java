@@ -226,6 +226,9 @@ final class SnapshotFetcher {
                 nextRound();
             } else if (replica.needs(Positions.read(manifest.getPosition()))) {
                 replica.install(manifest.getTerm(), this::installed);
+            } else if (replica.status().damaged()) {
+                // It is older than the replica's log. The source's next checkpoint will add what is missing.
+                putAside(PATIENCE_PULSES);
             } else {
                 discard();
             }

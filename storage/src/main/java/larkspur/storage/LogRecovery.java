@@ -42,6 +42,14 @@ final class LogRecovery {
     }
 
     private void recover(long number) {
+        // A start without the log makes a blank first segment, which must not keep the log from being put back.
+        if (damage == null
+                && segments.size() == 1
+                && segments.getFirst().number() == 1
+                && segments.getFirst().end() == 0) {
+            segments.removeFirst().close();
+            disk.delete(Segment.path(1));
+        }
         Segment previous = segments.isEmpty() ? null : segments.getLast();
         if (previous != null && previous.number() != number - 1) {
             found(lacks(number - 1));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import larkspur.platform.Disk;
+import larkspur.platform.StorageFailure;
 
 /**
  * One file of the shared log: a run of frames, each starting on a sector. A frame's header holds a checksum, its length, and
@@ -23,6 +24,9 @@ final class Segment {
     private static final int LENGTH_AT = 4;
     private static final int NUMBER_AT = 8;
     private static final int ZEROING_BYTES = 256 << 10;
+
+    /** More than this is no bad sector but a disk that fails as a whole, perhaps only for now, and perhaps under every node. */
+    private static final int MOST_UNREADABLE_PAGES = 4;
 
     private final long number;
     private final Disk.File file;
@@ -151,6 +155,13 @@ final class Segment {
                     bytes.put(offset, file.read(offset, Math.min(PAGE_BYTES, size - offset)));
                 } catch (Corruption damage) {
                     unreadable.put(offset, damage);
+                    if (unreadable.size() > MOST_UNREADABLE_PAGES) {
+                        throw new StorageFailure(
+                                "Much of " + path(number)
+                                        + " can't be read, and nothing has been deleted. Mend the disk"
+                                        + " and start again. If that can't be done and the peers are ready, use an empty folder",
+                                damage);
+                    }
                 }
             }
             return bytes;

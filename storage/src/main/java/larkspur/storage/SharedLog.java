@@ -50,8 +50,9 @@ public final class SharedLog implements AutoCloseable {
         recovery.run();
         segments.addAll(recovery.segments);
         damage = recovery.damage;
-        // A spare may be only partly allocated.
-        while (!segments.isEmpty()
+        // A spare may be only partly allocated. In a damaged log, a segment may only look like a spare.
+        while (damage == null
+                && !segments.isEmpty()
                 && segments.getLast().end() == 0
                 && segments.getLast().number() != recovery.promisedNumber) {
             Segment empty = segments.removeLast();

@@ -104,9 +104,17 @@ public final class SimulatedDisk implements Disk {
         Objects.requireNonNull(files.get(path), path).unreadableAt = offset;
     }
 
+    /** Every read of the file fails. */
+    public void makeUnreadable(String path) {
+        Objects.requireNonNull(files.get(path), path).whollyUnreadable = true;
+    }
+
     /** As when a loose cable is mended. */
     public void makeAllReadable() {
-        files.values().forEach(file -> file.unreadableAt = -1);
+        for (MemoryFile file : files.values()) {
+            file.unreadableAt = -1;
+            file.whollyUnreadable = false;
+        }
     }
 
     public void flipBit(String path, int offset) {
@@ -181,6 +189,7 @@ public final class SimulatedDisk implements Disk {
         private byte[] cached;
         private boolean owesSync;
         private long unreadableAt = -1;
+        private boolean whollyUnreadable;
 
         MemoryFile(byte[] content) {
             synced = content.clone();
@@ -194,7 +203,9 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public byte[] read(long offset, int length) {
-            if (offset + length > cached.length || (unreadableAt >= offset && unreadableAt < offset + length)) {
+            if (whollyUnreadable
+                    || offset + length > cached.length
+                    || (unreadableAt >= offset && unreadableAt < offset + length)) {
                 throw new Corruption("Could not read a file");
             }
             return Arrays.copyOfRange(cached, (int) offset, (int) offset + length);

@@ -3,6 +3,7 @@ package larkspur.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import larkspur.storage.Corruption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -126,6 +127,35 @@ class DamagedCopiesTest {
         office.cluster.disk(0).makeUnreadable(oldest(office.cluster.disk(0), folder), 20);
         office.cluster.start(0);
         office.checkEveryReplica();
+    }
+
+    @Test
+    void logsThatCannotBeReadForOneStartAreKept() {
+        office.nodes.forEach(office.cluster::kill);
+        for (int node : office.nodes) {
+            SimulatedDisk disk = office.cluster.disk(node);
+            List<String> segments = disk.list("log");
+            segments.forEach(name -> disk.makeUnreadable("log/" + name));
+            assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("can't be read");
+            assertThat(disk.list("log")).isEqualTo(segments);
+            disk.makeAllReadable();
+        }
+        office.nodes.forEach(office.cluster::start);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void aLoneReplicaStartsOnceItsWholeLogIsPutBack() {
+        Office lone = running(1);
+        lone.cluster.kill(0);
+        SimulatedDisk disk = lone.cluster.disk(0);
+        SimulatedDisk backup = disk.backUp();
+        disk.delete("log");
+        assertThatThrownBy(() -> lone.cluster.start(0)).hasMessageContaining("The log is missing");
+        lone.cluster.kill(0);
+        disk.overlay(backup);
+        lone.cluster.start(0);
+        lone.checkEveryReplica();
     }
 
     @Test

@@ -129,6 +129,26 @@ class LargeSnapshotTest {
     }
 
     @Test
+    void aSnapshotThatIsOlderThanTheReplicasLogIsNotFetchedOverAndOver() {
+        Office office = running(new Limits(1 << 20, 32, 64 << 20, Duration.ofSeconds(60), 8 << 10, 4 << 20), 70);
+        office.cluster.kill(2);
+        SimulatedDisk disk = office.cluster.disk(2);
+        // Leaves a gap later than any checkpoint, with a few entries after it.
+        for (String name : disk.list("log")) {
+            disk.flipBit("log/" + name, 20);
+            for (int offset = 64 << 10; offset < 1 << 20; offset += 64 << 10) {
+                disk.flipBit("log/" + name, offset + 20);
+            }
+        }
+        office.cluster.start(2);
+        office.run(5);
+        assertThat(office.status(2).getFirst().damaged()).isTrue();
+        assertThat(chunkBytes).isLessThan(2 * rowBytes(office));
+        office.run(20);
+        office.checkEveryReplica();
+    }
+
+    @Test
     void aSnapshotThatDoesNotFitWaitsForRoom() {
         Office office = running();
         office.cluster.kill(2);
