@@ -16,7 +16,7 @@
 
 **Wrong guess.** Asking each provider by itself from the start. It doubles the look-ups of every healthy restart, and the partial answer then wins the race against the whole one.
 
-**Tests.** `RestartInOutageTest`. `RestoreTest` had required that an order is not parked before its look-up, and now requires that it is.
+**Tests.** `RestartInOutageTest`.
 
 **Cost.** Up to two more look-ups for an order whose look-up is late.
 
@@ -29,4 +29,7 @@ The disks and every answer that can be had are the same in both, so `uncharged` 
 
 The outside check's `restore` scenario found it. An order was pending in the copy, and got stuck after the restore while the providers were down. Its look-up then showed the progress of the lost time, which intake took for a forgotten replay. So it was replayed with no operator, and got a second
 hold after the first had been voided. Treating such an order "exactly as one in an old copy" was the mistake. A step that gives up before its look-up now names no unused key, and without one only a capture moves the order. The budget also begins anew at the cold start, since the outage that the copy knew
-may have ended in the lost time. `oneThatGetsStuckBeforeItsLookUpWaitsForAnOperator` shows it. An order that was charged in the lost time and then gets stuck is still taken up by itself, and counts a replay.
+may have ended in the lost time. `oneThatGetsStuckBeforeItsLookUpWaitsForAnOperator` shows it.
+
+The next run still had two orders that had been charged in the lost time, got stuck, and counted a replay that nobody had asked for. News that a step has given up now waits, for up to five minutes, until a provider has shown the order
+to be uncharged. If the look-up shows a capture instead, the step is set going again and the order never reads stuck. The same run had two orders that were declined in the lost time, stayed stuck after the restore, and were then cancelled. A decline under a later key now counts as the trace of a replay.

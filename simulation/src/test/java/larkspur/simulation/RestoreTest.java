@@ -206,13 +206,13 @@ class RestoreTest {
             // An order that is not stuck can't be cancelled anyway, and its replay does nothing.
             assertThat(answers)
                     .extracting(Exchange::getProblem)
-                    .isEqualTo(
-                            state.is("CAPTURING") ? List.of("not_stuck", "") : List.of("unavailable", "unavailable"));
+                    .isEqualTo(state.is("STUCK") ? List.of("unavailable", "unavailable") : List.of("not_stuck", ""));
             assertThat(seen.getHold()).isEqualTo("unknown");
             assertThat(seen.getCharge()).isEqualTo(state.is("CAPTURING") ? "charging" : "unknown");
-            assertThat(seen.getStatus()).isEqualTo(state.is("CAPTURING") ? "confirmed" : "stuck");
+            assertThat(seen.getStatus()).as("it is not parked for its budget").isEqualTo(order.getStatus());
             shop.heal();
             shop.idle(90);
+            assertThat(shop.read(order).getReplays()).isEqualTo(order.getReplays() + (state.is("STUCK") ? 1 : 0));
             assertReconciled(shop, order, state, Ending.CAPTURED, before);
         });
     }
@@ -432,7 +432,6 @@ class RestoreTest {
     /** A verdict of the call at which an order is stuck may be that of a try in doubt, and so doesn't prove a replay. */
     private static boolean showsOnlyTheStuckCall(State state, Ending ending) {
         return ending == Ending.ONE_MORE_STEP
-                || ending == Ending.DECLINED
                 || (ending.name().endsWith("NOT_VOIDED")
                         && !ending.is("CANCELLED")
                         && ending.latest.equals(state.operation));

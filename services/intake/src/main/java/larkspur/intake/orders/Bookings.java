@@ -21,7 +21,7 @@ final class Bookings {
     /** An event is deferred for between half a second and a second. */
     private static final Duration MEAN_DEFERRAL = Duration.ofMillis(750);
 
-    private static final long MOST_DEFERRALS = Caller.LOOK_UP_PATIENCE.dividedBy(MEAN_DEFERRAL);
+    static final long MOST_DEFERRALS = Caller.LOOK_UP_PATIENCE.dividedBy(MEAN_DEFERRAL);
 
     private Bookings() {}
 

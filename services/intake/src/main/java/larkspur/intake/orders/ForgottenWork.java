@@ -48,6 +48,7 @@ final class ForgottenWork {
         return switch (order.step) {
             case PAYMENT ->
                 ledger.outcome(Effect.RESERVATION).isPresent()
+                        || ledger.authorizationsSince(nextKey()).isRejected(Effect.HOLD)
                         || (order.hold == Hold.NONE
                                 && (ledger.hasUnreversedHold() || !Holds.hasExpired(ledger.holdExpiresAt(), now)));
             case STOCK -> ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(Effect.RESERVATION);

@@ -234,6 +234,11 @@ public final class Progress {
         if (isStale(order, work.replay())) {
             return;
         }
+        boolean outage =
+                parked.reason() == Reason.PAYMENT_UNAVAILABLE || parked.reason() == Reason.WAREHOUSE_UNAVAILABLE;
+        if (outage && work.reconcile() && Reconciler.keepsFromSticking(order, work, parked.step())) {
+            return;
+        }
         if (parked.step() != Step.PAYMENT
                 && (parked.holdVoided() || parked.reason() == Reason.HOLD_EXPIRED)
                 && Replays.mayRenew(order, parked.holdVoided())) {

@@ -1,9 +1,13 @@
 package larkspur.intake.orders;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
@@ -42,6 +46,28 @@ public final class Reconciler {
         return isBehind(order)
                 && !order.state().isFinal()
                 && order.state().unchargedIn != order.tx().incarnation();
+    }
+
+    /**
+     * A step has given up before it could look the order up. An order that has been charged must not get stuck, so that news waits for
+     * intake's own look-up, and the step is set going again if that shows a capture. Returns whether either was done.
+     */
+    static boolean keepsFromSticking(StoredOrder order, OrderWork work, Step step) {
+        OrderState state = order.state();
+        Message news = Objects.requireNonNull(work.cause());
+        if (!state.isMoving() || state.isRenewing()) {
+            return false;
+        }
+        if (doubtsCharge(order) && news.envelope().getDeferrals() < Bookings.MOST_DEFERRALS) {
+            check(order);
+            order.tx().defer(news);
+            return true;
+        }
+        if (!isBehind(order) && state.unverified) {
+            order.publish(new Replayed(step, Replayed.Scope.RESUME, OptionalLong.empty()));
+            return true;
+        }
+        return false;
     }
 
     /** Returns whether an operator's command must wait for the order's look-up, which is then under way. */
