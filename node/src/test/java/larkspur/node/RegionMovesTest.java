@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegionMovesTest {
     private final List<String> keysAtA = new ArrayList<>();
@@ -133,6 +134,16 @@ class RegionMovesTest {
         Regions moved = start("a2", "a");
         assertThat(objectionToJoined(moved, regions("a"))).isEmpty();
         assertThat(objectionToJoined(moved, regions("staging"))).isPresent();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node that joined doesn't know which addresses the founders have moved between",
+            withExceptions = AssertionError.class)
+    void twoNodesThatJoinedDoNotConnectIfTheyCallOtherRecords() {
+        assertThat(new ProviderRegions(regions("a"), false)
+                        .objectionTo(new ProviderRegions(regions("staging"), false).text()))
+                .isPresent();
     }
 
     private static Optional<String> objectionToJoined(Regions founders, Regions joined) {
