@@ -1,7 +1,7 @@
 # `drained` came too soon, and `gone` was refused after it was done
 
-**Found by** the simulation and by reasoning, in earlier rounds. The test of `drained` was seen to fail without its fix. That of `gone` was not: it passed with
-both this fix and `GoneCheck` taken out, and was not run with this one alone taken out.
+**Found by** the simulation and by reasoning, in earlier rounds. Both tests were seen to fail without their fixes. That of `gone` at first did not, since a
+heartbeat brought the map in time.
 
 **`drained`.** When a move was called off and the target was again the group's members, the map took the group at its word, while a leader with the older map
 could still add the node. Now such a group commits its members again under the new plan (`Assignment.recordPlan`), which bars the old one, and the node is

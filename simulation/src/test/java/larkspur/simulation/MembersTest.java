@@ -128,7 +128,8 @@ class MembersTest {
                 shop.world.caretaker.wish(node, Caretaker.Wish.GONE);
             }
             assertThat(fleet.map(4).seats().get(1).getState()).isEqualTo(Seat.State.ACTIVE);
-            fleet.setKeptFromNews(4, false);
+            // Later than it takes to find nodes silent, so no heartbeat brings the map in time.
+            shop.world.simulation.loop().schedule(Duration.ofMillis(1200), () -> fleet.setKeptFromNews(4, false));
             assertThat(gone(shop, 4, 1)).isEqualTo(new Topology.Done());
             shop.world.caretaker.wish(4, Caretaker.Wish.ACTIVE);
         });
