@@ -124,3 +124,21 @@ that diff, the other changes to tests since 498c5cc, and the code around them. I
 `BacklogLimitTest.lendingNeedsNoDirectoryAndGoesRoundShardsThatAreDown` failed at 1,617 of the 1,620 orders that it asks for, after a change that only shifted the dice. Over six seeds it failed once with that change and once without. It counted 202s, but
 one shopper in ten is impatient, and some of those orders are made with no answer. It now takes the cluster's own count, less every request that may have made an order after the first refusal. The bounds are the same, and the same six seeds give 1,632 to 1,647.
 Asking the next shard in place of a silent lender was tried first, and changed nothing.
+
+## From e63b189 to release 0.3.0
+
+Independent model testers read the changes to existing tests and judges, each for the fixes that it tried to break. They read, and did not run them. None found a change that hides
+a lost order or a false answer. Most judges became stricter (bug-17-checkers-excuse-too-much.md). These became looser:
+
+| Change | Why | The readers' objection | State |
+|---|---|---|---|
+| `Excuses.followsForgottenReplay` counts a bulk job | A job in the lost time made a hold (seed 36208), and a job names no order | Any job, even a refused or filtered one, covers every order | Open |
+| The outside check lets `replays` rise on a confirmed order, and exceed its events | A failed capture's replay now counts, and makes no event | It isn't tied to a refused capture | Open |
+| The simulation's `Topic`, the same | The same | It covered every confirmed order | Narrowed to failed captures |
+| `RestoreTest` allows a cancelled order one more hold if payment had never heard of it, and asks later | The mark is only at the warehouse. Orders now stick before their look-up | Commands at once after a restore are no longer sent there | Open |
+| `GrowthTest` without stalled writes | It failed 2 of 30 seeds at e63b189 | A fault was taken out | A second test has the stalls, and up to 60 s more for orders to leave |
+| `RandomFaultsTest` plants its late sync under 200 cuts of power, not 20 | The old log gave up everything over one lost frame, so 20 caught it in 20 of 20 seeds, and now in 11 | It is a changed workload, and shows a tenth of the sensitivity | Open |
+| `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | Open |
+| The simulation's shoppers always send a `Fencing-Token` | Bug 10 | Seeds no longer cover callers without one | Open |
+
+Nobody read the changed tests under `node/` and `directory/` that came with the fixes to storage.

@@ -74,8 +74,8 @@ final class Topic implements Plant {
                     .filter(event -> event.getKind() == FeedEvent.Kind.ORDER_REPLAYED)
                     .count();
             if (!story.matches("order_placed" + ending(order))
-                    // The replay of a confirmed order's capture is counted, but changes no status.
-                    || (order.getStatus().equals("confirmed")
+                    // The replay of a failed capture is counted, but changes no status.
+                    || (story.contains("payment_capture_failed")
                             ? replays > order.getReplays()
                             : replays != order.getReplays())
                     || events.getFirst().getTotal() != order.getTotal()

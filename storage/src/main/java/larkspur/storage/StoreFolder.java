@@ -129,7 +129,10 @@ public final class StoreFolder {
 
     /** The stores that have a folder. */
     public static List<String> stores(Disk disk) {
-        return disk.list(STORES);
+        // The root of a mount has that folder.
+        return disk.list(STORES).stream()
+                .filter(name -> !name.equals("lost+found"))
+                .toList();
     }
 
     /** Damage seldom comes alone, and each find by a request stops the node. So a start after one reads the other stores through. */

@@ -159,6 +159,19 @@ class DamagedCopiesTest {
     }
 
     @Test
+    void aLoneReplicaBeginsOnAFreshMountForItsStores() {
+        Office lone = new Office(1, 1, Office.TINY);
+        lone.cluster.kill(0);
+        SimulatedDisk disk = lone.cluster.disk(0);
+        disk.delete("log");
+        disk.delete("stores");
+        disk.open("stores/lost+found/fragment").close();
+        lone.cluster.start(0);
+
+        lone.checkEveryReplica();
+    }
+
+    @Test
     void aBadFrameInEveryLogLosesNothingThatFollowsIt() {
         office.nodes.stream().map(office.cluster::disk).forEach(disk -> disk.flipBit(oldest(disk, "log"), 20));
         restartAll();
