@@ -224,9 +224,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 task.call = task.call.withNextKey();
                 if (lookedUp || task.call.deadline() == 0) {
                     dispatcher.putBack(task);
-                } else {
-                    // The provider may find it too late by a clock of its own, and would then block each key at once.
+                } else if (dispatcher.hasExpired(task)) {
                     postpone();
+                } else {
+                    // By a clock of its own it may block each key at once, so this must back off and spend the budget.
+                    fail("the provider blocked a call that was in time; check its clock", false);
                 }
             }
             case Provider.Throttled(boolean inDoubt) -> {
