@@ -16,11 +16,16 @@
 - A seed showed `charge: unknown` with no restart. A tester had just found the same on real processes (bug-one-failover-counts-as-a-restart.md).
 - 3 of 2,500 seeds showed a finished order whose version fell across a restore (bug-14-restore-forgets.md).
 - Seed 84312 showed that a version falls if a leader's clock was an hour ahead in the lost time. I looked for another floor. The copy can't know its own future, and the providers' clock
-  is not known until one has answered, which is after the first read. It is open, and `AcrossRestoresTest.aVersionDoesNotFallThoughClocksWereAheadBeforeTheRestore` is expected to fail.
+  is not known until one has answered, which is after the first read. Versions now go by that clock once it is known. Before then it is open, and
+  `AcrossRestoresTest.norDoesItWhilePaymentIsSilent` is expected to fail.
+- Seed 500808 shows a cancelled order that ends `rejected` after a restore, and the outside check showed the reverse twice. Both had a declined card, and neither was charged. Two scripts that I wrote for it
+  passed, so the cause is not traced, and the seed itself is the test that is expected to fail.
+- Seed 500731 seemed to show a cancelled order that was charged. The judge was wrong: it took a void that payment had sent before the cancellation for the cancellation's mark. The real mark had hung, which is the case that no
+  restore can bring back. Both judges now tell the two voids apart by their keys.
 
 ## What the judges still let through
 
-- That last case, in seeds with clock steps, where it is counted. Orders that a restore lost, and cancellations that reached no provider before it, are counted too.
+- A version that falls, in seeds with clock steps, where it is counted. Orders that a restore lost, and cancellations that reached no provider before it, are counted too.
 - A second hold after a replay that a restore forgot (`Excuses`).
 - `verify` judges the retry budget only when it is told it, allows a reason to be 15 s late, and judges neither poison, failover nor the feed. It does not hold `delayed` against the nodes' faults.
 - The outside check skips its limits on time for faults that leave no majority, and takes any number of 503s for reads.

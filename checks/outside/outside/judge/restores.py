@@ -5,13 +5,15 @@ status for a while. Its version may not go back, it must end as it was said to, 
 """
 
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
 from ..record import FINAL, Call, Entry, Probe, Record, Restore, View
 
-MARKS = ("unbooked", "released", "nothing")  # what a cancellation can leave with a provider
+UNDONE = ("unbooked", "released", "voided", "nothing")
+CANCELLING_VOID = re.compile(r"-try\d{7,}$")
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -51,7 +53,7 @@ def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
     for call in sorted(record.calls, key=lambda call: call.start):
         for view in call.views:
             sightings[view.id].append((call, view))
-    marked = {e.order for e in record.ledger if e.result in MARKS and forgotten(record.restores, e.at, e.at)}
+    marked = {e.order for e in record.ledger if _is_mark(e) and forgotten(record.restores, e.at, e.at)}
     for order in sightings.keys() - lost:
         end = sightings[order][-1][1]
         for restore in record.restores:
@@ -65,6 +67,11 @@ def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
             # The providers are all that outlasts a restore, so a cancellation that none has heard of is lost.
             if was.status in FINAL and (was.status != "cancelled" or order in marked):
                 yield Probe("P6", end.status == was.status, f"it ended otherwise after a restore: {was}, then {end}")
+
+
+def _is_mark(entry: Entry) -> bool:
+    """Whether a cancellation can have left it. Payment also voids of its own accord, under a lower try."""
+    return entry.result in UNDONE and (entry.operation != "void" or bool(CANCELLING_VOID.search(entry.key or "")))
 
 
 def _unanswered(call: Call) -> Call:

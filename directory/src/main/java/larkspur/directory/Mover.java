@@ -73,13 +73,13 @@ final class Mover {
         return atlas.stateOf(node) == Seat.State.LOST || atlas.stateOf(node) == Seat.State.GONE;
     }
 
-    /** Replaces one node: a dead one first and the leader last, and by one of its own zone if it can. */
+    /** Replaces one node: a dead or silent one first and the leader last, and by one of its own zone if it can. */
     private List<Integer> step(Berth berth, List<Integer> goal) {
         List<Integer> now = berth.getTargetList();
         List<Integer> voters = berth.getRecorded().getVotersList();
         List<Integer> leaving = now.reversed().stream()
                 .filter(node -> !goal.contains(node))
-                .sorted(Comparator.comparing(node -> !isDead(node) && voters.contains(node)))
+                .sorted(Comparator.comparing(node -> !isDead(node) && present.test(node) && voters.contains(node)))
                 .toList();
         List<Integer> coming = goal.stream().filter(node -> !now.contains(node)).toList();
         if (leaving.isEmpty() || coming.size() < 2) {

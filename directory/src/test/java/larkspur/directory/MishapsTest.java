@@ -133,6 +133,22 @@ class MishapsTest {
         town.awaitSettledOn(left);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void twoDrainsEndThoughOneOfTheNodesIsDead(int dead) {
+        Town town = new Town(1, 6, 24);
+        town.awaitSettledOn(0, 1, 2, 3, 4, 5);
+        int drained = (dead + 1) % 3;
+        Integer[] left = IntStream.range(0, 6)
+                .filter(node -> node != dead && node != drained)
+                .boxed()
+                .toArray(Integer[]::new);
+        town.cluster.kill(dead);
+        DirectoryTest.drain(town, 5, dead);
+        DirectoryTest.drain(town, 5, drained);
+        town.awaitSettledOn(left);
+    }
+
     @Test
     void aVoterIsNotDeclaredGoneWhileAnotherMayHaveBeenRemoved() {
         Atlas atlas = atlasOf(4);

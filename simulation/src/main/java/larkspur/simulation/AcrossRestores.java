@@ -74,7 +74,13 @@ record AcrossRestores(Plan plan, Backups backups, List<Call> calls, Story story)
         return calls.stream()
                 .anyMatch(call -> call.getOrder().equals(order.getId())
                         && backups.isForgotten(call.getExecutedMicros())
-                        && Set.of("unbooked", "released", "nothing").contains(call.getResult()));
+                        && isMark(call));
+    }
+
+    /** Payment also voids of its own accord. A cancellation's void is told by its try, which counts from 1,000,001. */
+    private static boolean isMark(Call call) {
+        return Set.of("unbooked", "released", "voided", "nothing").contains(call.getResult())
+                && (!call.getOperation().equals("void") || call.getKey().matches(".*-try\\d{7,}"));
     }
 
     private static Optional<String> flaw(String what, Sighting before, Sighting after) {

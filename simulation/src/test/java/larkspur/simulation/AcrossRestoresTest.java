@@ -36,12 +36,31 @@ class AcrossRestoresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "after a cold start a version is the leader's time of day",
-            withExceptions = AssertionError.class)
     void aVersionDoesNotFallThoughClocksWereAheadBeforeTheRestore() {
-        List<Long> versions = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
-            shop.fail("refuse authorize");
+        assertThat(versionsAcrossAClockStep("refuse authorize")).isSorted();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until payment has answered, a version is the leader's time of day",
+            withExceptions = AssertionError.class)
+    void norDoesItWhilePaymentIsSilent() {
+        assertThat(versionsAcrossAClockStep("hang authorize", "hang capture", "hang void", "hang lookup"))
+                .isSorted();
+    }
+
+    /** No script has shown this yet. If a change shifts the seed, a sweep of a few thousand finds another. */
+    @Test
+    @ExpectedToFail(
+            value = "an order that was cancelled can end rejected after a restore",
+            withExceptions = AssertionError.class)
+    void aCancelledOrderWhoseCardWasDeclinedStaysCancelled() {
+        assertThat(Run.of(500808).failures()).noneMatch(failure -> failure.contains("a final status changed"));
+    }
+
+    private static List<Long> versionsAcrossAClockStep(String... faults) {
+        return BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+            shop.fail(faults);
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             Backups.Copy copy = shop.world.backups.take();
             SMALL.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
@@ -53,8 +72,6 @@ class AcrossRestoresTest {
             shop.awaitNodes();
             return List.of(before, shop.read(order).getVersion());
         });
-
-        assertThat(versions).isSorted();
     }
 
     private static Exchange.Builder answer(long micros, long version, String status) {
