@@ -18,7 +18,7 @@
 - Seed 84312 showed that a version falls if a leader's clock was an hour ahead in the lost time. I looked for another floor. The copy can't know its own future, and the providers' clock
   is not known until one has answered, which is after the first read. Versions now go by that clock once it is known. Before then it is open, and
   `AcrossRestoresTest.norDoesItWhilePaymentIsSilent` is expected to fail.
-- Seed 500808 shows a cancelled order that ends `rejected` after a restore, and the outside check showed the reverse twice. Both had a declined card, and neither was charged. Two scripts that I wrote for it
+- Seed 500808 shows a cancelled order that ends `rejected` after a restore, and the outside check showed the reverse three times. The orders were declined or sold out, and none was charged. Two scripts that I wrote for it
   passed, so the cause is not traced, and the seed itself is the test that is expected to fail.
 - Seed 500731 seemed to show a cancelled order that was charged. The judge was wrong: it took a void that payment had sent before the cancellation for the cancellation's mark. The real mark had hung, which is the case that no
   restore can bring back. Both judges now tell the two voids apart by their keys.

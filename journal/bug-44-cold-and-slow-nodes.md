@@ -4,15 +4,20 @@
 
 All figures are from one run each of three nodes at 300 orders a second, on a machine whose 32 cores had a load of 40 to 60. The shoppers follow the map, and try the next node at once if one fails.
 
-## A restarted node did not vote for 20 s
+## A restarted node does not vote for 20 s: a fix was undone
 
 **How it showed.** Node 0 was restarted, and node 1 frozen 6 s later. None of eight orders was accepted.
 
 **Cause.** The rehearsal ran before the node started.
 
-**Fix.** A node that holds replicas starts them first. They vote, and tell their leaders that they should not be given the lead. The HTTP port opens last. All eight orders were then accepted.
+**What we tried (8936bd38).** A node that holds replicas starts them first. They vote, and tell their leaders that they should not be given the lead. The HTTP port opens last. All eight orders were then accepted.
 
 At first a cold leader gave way to any warm peer. After a power cut on all nodes, the first to be warm would then have been handed every shard at once. So it gives way only just after its election.
+
+**Why it was undone.** A new model tester ran it with the default warm-up, where our scripts use none, and found three new bugs. A joiner asked its founders before their HTTP ports were open, so after a restart of all
+nodes it ran on its old settings and keys, and at new addresses the cluster never came back. A node that couldn't open its port exited 0, because the shutdown hook was now added first. And `status` called a node `ready` while its port was closed.
+That is worse than 18 s of refusals. The way forward is to let `Admission.awaitFounder` ask the `--join` members, keep a failure's exit code, and report the warm-up. `Stores.setWarmingUp` stays for that, and no node calls it yet.
+`StartingIT.aRestartedNodeHearsItsPeersWhileItWarmsUp` is expected to fail.
 
 ## A slow disk kept its shards
 
@@ -26,16 +31,18 @@ From 10 s after the disk turned slow, the slowest order took 78 ms. The node had
 A new thread shifted the simulation's random numbers, and a failover between slow nodes then took 2.04 s against a limit of 2. The code before had the same tail, in 2 of 400 seeds: the shortest election
 was over before its votes could be back. It is now 375 ms and not 250, and the worst of 400 seeds takes 1.91 s.
 
-## A rolling restart and its 250 ms: partly fixed
+## A rolling restart and its 250 ms: open
+
+"After" is with the change that was undone.
 
 | `--warm-up` | Accept p99 before | Slowest | After | Slowest |
 |---|---|---|---|---|
 | 20s, the default of `node` | 113 ms | 601 ms | 50 ms | 161 ms |
 | 0s, the default of `up` | 1.9 s | 2.7 s | **657 ms** | 1.0 s |
 
-So the promise was missed only without a warm-up, which is how the outside check restarts nodes. A node let callers in before it had reached its peers, and held them. It now opens its port once its replicas know their leaders.
+So the promise was missed only without a warm-up, which is how the outside check restarts nodes. A node let callers in before it had reached its peers, and held them. That change opened its port once its replicas know their leaders.
 What is left is the first two seconds of a JVM that has loaded and compiled nothing. Giving `up`'s founders a warm-up would mend that, but slows every start of a local cluster, and there was no time left to try it against all that start one.
 
 **Tests.** `UnfitLeaderTest`. `LineupTest` is expected to fail, for what is left. No test in the project shows the order of a real node's start; a script on real processes did.
 
-**Cost.** While it warms up, a node of one core shares that core between the rehearsal and following, which we did not measure. A restarted node whose peers are away opens its port up to 5 s later. A split vote is repeated a little later.
+**Cost.** A split vote is repeated a little later.

@@ -12,8 +12,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import larkspur.cli.Storefront.Basket;
+import larkspur.node.NodeSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a start refuses, and what it lets other users of the machine read. */
@@ -172,6 +174,25 @@ class StartingIT {
         assertThat(process.isAlive()).as("the node runs").isFalse();
         assertThat(process.exitValue()).isEqualTo(2);
         assertThat(Path.of(cluster.node(0).path("log").asString())).content().contains(words, "--payment-url");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The rehearsal runs before the node starts its replicas",
+            withExceptions = AssertionError.class)
+    void aRestartedNodeHearsItsPeersWhileItWarmsUp() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+            cluster.kill(0);
+            Process warming = start(cluster, 0, option -> option.replace("--warm-up=0s", "--warm-up=1h"));
+            try {
+                await().atMost(Run.PATIENCE)
+                        .until(() -> Files.exists(data(cluster, 0).resolve("rehearsal")));
+                assertThat(Ports.obstacleToBinding(cluster.url(0).getPort() + NodeSettings.PEER_PORT_OFFSET))
+                        .isPresent();
+            } finally {
+                warming.destroyForcibly().waitFor();
+            }
+        }
     }
 
     private static Process start(TestCluster cluster, int id, UnaryOperator<String> edit) throws IOException {

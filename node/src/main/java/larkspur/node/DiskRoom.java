@@ -119,14 +119,6 @@ final class DiskRoom {
         try {
             Files.walkFileTree(
                     folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
-                        // The rehearsal's files are soon gone, and must not shut the shop meanwhile.
-                        @Override
-                        public FileVisitResult preVisitDirectory(Path directory, BasicFileAttributes attributes) {
-                            return directory.equals(folder.resolve(Rehearsal.FOLDER))
-                                    ? FileVisitResult.SKIP_SUBTREE
-                                    : FileVisitResult.CONTINUE;
-                        }
-
                         @Override
                         public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
                             sizes.put(attributes.fileKey(), attributes.size());

@@ -71,7 +71,7 @@ public final class NodeCommand implements Callable<Integer> {
             defaultValue = "20s",
             paramLabel = "TIME",
             description =
-                    "The longest that it prepares its log and warms its JVM up on made-up orders before it takes requests; 0s for none"
+                    "The longest that it prepares its log and warms its JVM up on made-up orders before it starts; 0s for none"
                             + " (default: ${DEFAULT-VALUE}).")
     Duration warmUp;
 
@@ -100,8 +100,8 @@ public final class NodeCommand implements Callable<Integer> {
             Security security = checked(() -> tls.open(settings));
             claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            WarmUp begun = WarmUp.begin(dataDir, room, warmUp);
-            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun);
+            WarmUp.run(dataDir, room, warmUp);
+            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -110,7 +110,7 @@ public final class NodeCommand implements Callable<Integer> {
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            WarmUp begun = WarmUp.begin(dataDir, room, warmUp);
+            WarmUp.run(dataDir, room, warmUp);
             Welcome welcome = applicant.enter(security.members());
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
@@ -122,8 +122,7 @@ public final class NodeCommand implements Callable<Integer> {
                     Optional.of(new Admission(applicant, welcome, security.members())),
                     archive,
                     feed,
-                    room,
-                    begun);
+                    room);
         }
         return 0;
     }

@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
@@ -30,7 +29,6 @@ import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +42,7 @@ final class NodeProcess {
 
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
-    private record Running(Node node, DiskStores folder, HttpApi api, Reception reception) {}
+    private record Running(Node node, HttpApi api, HttpServer server) {}
 
     private NodeProcess() {}
 
@@ -66,8 +64,7 @@ final class NodeProcess {
             Optional<Admission> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
-            DiskRoom room,
-            WarmUp warmUp)
+            DiskRoom room)
             throws InterruptedException {
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
@@ -85,11 +82,8 @@ final class NodeProcess {
                 settings.clusterSecret(),
                 security.identity());
         Running running = loop.call(
-                () -> start(settings, security, admission, archive, feed, room, warmUp, loop, pace, network, regions));
-        AtomicReference<@Nullable HttpServer> server = new AtomicReference<>();
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running.node, server), "stop"));
-        warmUp.finish(loop, running.folder);
-        server.set(loop.call(() -> listen(settings, security, loop, running)));
+                () -> start(settings, security, admission, archive, feed, room, loop, pace, network, regions));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
         LOG.info("Started {}", settings);
         if (admission.isPresent()) {
             admission.get().awaitFounder(current -> loop.execute(() -> takeLate(current, settings.cluster(), running)));
@@ -115,7 +109,6 @@ final class NodeProcess {
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
-            WarmUp warmUp,
             NettyLoop loop,
             Pace pace,
             PeerNetwork network,
@@ -126,7 +119,6 @@ final class NodeProcess {
                 loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits(), room::isShort);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
-        stores.setWarmingUp(warmUp.isPending());
         admission.flatMap(Admission::map).ifPresent(map -> MapFile.save(folder.disk(), map));
         ProviderClients providers = new ProviderClients(settings, regions, security.providers(), loop, network);
         Node node = Node.start(
@@ -164,14 +156,6 @@ final class NodeProcess {
         security.report(registry);
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
-        return new Running(
-                node,
-                folder,
-                api,
-                new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
-    }
-
-    private static HttpServer listen(NodeSettings settings, Security security, NettyLoop loop, Running running) {
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -179,11 +163,10 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                running.reception);
+                new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
         server.paceStrangers();
-        server.countIn(running.node.cluster().budget());
-        running.folder.stores().setWarmingUp(false);
-        return server;
+        server.countIn(node.cluster().budget());
+        return new Running(node, api, server);
     }
 
     private static InetSocketAddress peer(String address) {
@@ -202,10 +185,9 @@ final class NodeProcess {
         Halt.with(exitCode);
     }
 
-    private static void stop(NettyLoop loop, Node node, AtomicReference<@Nullable HttpServer> server) {
+    private static void stop(NettyLoop loop, Running running) {
         CountDownLatch drained = new CountDownLatch(1);
-        loop.execute(() -> node.leave(() -> Optional.ofNullable(server.get())
-                .ifPresentOrElse(open -> open.drain(drained::countDown), drained::countDown)));
+        loop.execute(() -> running.node.leave(() -> running.server.drain(drained::countDown)));
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
             LOG.info(orderly ? "Stopped" : "Stopped with requests still open");

@@ -20,10 +20,10 @@ import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
-import larkspur.platform.Disk;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
 import larkspur.saga.transactions.Surroundings;
+import larkspur.storage.FileDisk;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
@@ -36,13 +36,13 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
 /**
- * Warms the JVM up before the node takes requests. On one core, code that is not yet compiled carries a fraction of a node's load, so a
+ * Warms the JVM up before the node starts. On one core, code that is not yet compiled carries a fraction of a node's load, so a
  * node that took its shards back at once would turn their orders away. This runs a throw-away cluster of three on loopback, with
  * made-up shoppers and providers. It shares nothing with the real node but the compiled code.
  */
 final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-    static final String FOLDER = "rehearsal";
+    private static final String FOLDER = "rehearsal";
     private static final int NODES = 3;
     private static final int SHOPPERS = 300;
     private static final int ENOUGH_ORDERS = 30_000;
@@ -60,14 +60,18 @@ final class Rehearsal {
     private Rehearsal() {}
 
     /** Returns how many orders were confirmed, once that is enough or the time is up. */
-    static int run(Disk disk, Path dataDir, Duration longest) throws InterruptedException {
+    static int run(Path dataDir, Duration longest) throws InterruptedException {
         long endNanos = System.nanoTime() + longest.toNanos();
         LOG.info("Warming up, for {} s at most", longest.toSeconds());
-        disk.delete(FOLDER);
-        int confirmed = new Rehearsal().play(dataDir.resolve(FOLDER), endNanos);
-        disk.delete(FOLDER);
-        LOG.info("Warmed up on {} made-up orders", confirmed);
-        return confirmed;
+        // This also refuses at once a folder that another node is using.
+        try (FileDisk disk = new FileDisk(dataDir)) {
+            disk.delete(FOLDER);
+            Rehearsal rehearsal = new Rehearsal();
+            int confirmed = rehearsal.play(dataDir.resolve(FOLDER), endNanos);
+            disk.delete(FOLDER);
+            LOG.info("Warmed up on {} made-up orders", confirmed);
+            return confirmed;
+        }
     }
 
     private int play(Path folder, long endNanos) throws InterruptedException {

@@ -60,7 +60,7 @@ class DiskRoomTest {
         }
         fill(root.resolve("log-spares"), 50);
         DiskRoom room = new DiskRoom(root, LIMIT);
-        WarmUp.begin(root, room, Duration.ZERO);
+        WarmUp.run(root, room, Duration.ZERO);
         assertThat(room.isFilling()).isFalse();
     }
 }

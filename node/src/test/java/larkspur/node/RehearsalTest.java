@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import larkspur.storage.FileDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,9 +17,7 @@ class RehearsalTest {
         Files.createDirectories(dataDir.resolve("rehearsal/node-0/left-by-a-crash"));
         Files.writeString(dataDir.resolve("layout"), "the real node's");
 
-        try (FileDisk disk = new FileDisk(dataDir)) {
-            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12))).isPositive();
-        }
+        assertThat(Rehearsal.run(dataDir, Duration.ofSeconds(12))).isPositive();
 
         assertThat(dataDir.toFile().list()).containsExactlyInAnyOrder("layout", "storage.lock");
     }

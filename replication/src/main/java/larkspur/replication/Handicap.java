@@ -51,10 +51,6 @@ final class Handicap {
     }
 
     int millis() {
-        return warmingUp ? WARMING_UP_MILLIS : diskMillis();
-    }
-
-    int diskMillis() {
-        return (int) usualMillis;
+        return warmingUp ? WARMING_UP_MILLIS : (int) usualMillis;
     }
 }

@@ -37,7 +37,6 @@ final class Reign {
     private final Pulse pulse;
     private final Handicap handicap;
     private final int term;
-    private final long startedAt;
     private final Followers followers;
     private Stage stage = new Leading(0);
     private @Nullable LeaderStore store;
@@ -50,7 +49,6 @@ final class Reign {
         this.log = log;
         this.pulse = pulse;
         this.term = consensus.term();
-        this.startedAt = pulse.now();
         this.followers = new Followers(group, consensus, pulse);
     }
 
@@ -101,8 +99,7 @@ final class Reign {
         if (leaving) {
             return firstCaughtUp(this::isFit).or(() -> firstCaughtUp(_ -> true)).orElse(null);
         }
-        // Nodes that all start together lead while they warm up. The first to be warm must not be handed every group.
-        int own = pulse.now() - startedAt < RETRY_PULSES ? handicap.millis() : handicap.diskMillis();
+        int own = handicap.millis();
         Optional<Integer> fitter = Handicap.isFarWorse(own, 0)
                 ? firstCaughtUp(node -> group.assignment().target().contains(node)
                         && Handicap.isFarWorse(own, followers.handicapMillis(node)))

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -158,6 +159,20 @@ class MembersTest {
             assertThat(probe(shop, 0, "/livez")).isEqualTo(200);
             List.of(1, 2).forEach(shop.world.fleet::startIfDead);
         });
+    }
+
+    @Test
+    @ExpectedToFail(value = "hearing any node passes for reaching a shard", withExceptions = AssertionError.class)
+    void norAreTwoThatHearOnlyEachOther() {
+        Plan twoTrios = Plan.scripted(
+                Collections.nCopies(6, ""), 4, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 2);
+        int health = BeyondARestoreTest.outcome(twoTrios, Plant.NONE, shop -> {
+            List.of(1, 2, 4, 5).forEach(shop.world.fleet.cluster()::kill);
+            shop.idle(15);
+            return probe(shop, 0, "/healthz");
+        });
+
+        assertThat(health).isEqualTo(503);
     }
 
     @Test

@@ -10,6 +10,7 @@ import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
 import larkspur.replication.Stores;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a leader takes its group for one in which no replica stayed up. */
 class ColdStartTest {
@@ -59,6 +60,29 @@ class ColdStartTest {
         simulation.network().isolate(2);
         simulation.runFor(Duration.ofMillis(100));
         assertThat(cluster.stores(2).status().getFirst().ready()).isFalse();
+        restore(0, copies);
+        restore(LATE, copies);
+        cluster.stores(LATE).holdGates(false);
+        terms.clear();
+        writing = false;
+        simulation.network().heal();
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+
+        assertThat(terms.getFirst().cold()).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a replica never stops vouching", withExceptions = AssertionError.class)
+    void norDoesOneThatWasCutOffBeforeItsPeersWereRestored() {
+        NODES.forEach(cluster::start);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        List<SimulatedDisk> copies =
+                NODES.stream().map(node -> cluster.disk(node).backUp()).toList();
+        simulation.runFor(Duration.ofSeconds(1));
+        simulation.network().isolate(2);
+        simulation.runFor(Duration.ofSeconds(3));
+
         restore(0, copies);
         restore(LATE, copies);
         cluster.stores(LATE).holdGates(false);

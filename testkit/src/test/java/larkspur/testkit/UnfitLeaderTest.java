@@ -58,15 +58,6 @@ class UnfitLeaderTest {
         office.checkEveryReplica();
     }
 
-    @Test
-    void theFirstNodeToBeWarmIsNotHandedEveryGroup() {
-        office.nodes.forEach(node -> office.cluster.stores(node).setWarmingUp(true));
-        office.awaitLeader(0);
-        office.run(5);
-        office.cluster.stores(2).setWarmingUp(false);
-        assertNoLeaderChanges();
-    }
-
     private void assertNoLeaderChanges() {
         List<Office.Shift> before = List.copyOf(office.shifts);
         office.run(30);
