@@ -10,3 +10,6 @@
 first hand keeps an old address from going round. A node that finds no leader calls on the founders, whose addresses come from the options.
 
 **Test.** `MishapsTest.aClusterWhoseDirectoryIsOnNodesThatJoinedStartsAtNewAddresses`. It cost nothing that was measured.
+
+**Still open, with no test.** A new model tester started three founders and a joiner together at new addresses, with the default warm-up. The joiner began from its stored welcome, and `Admission.awaitFounder` asked only the
+founders' old URLs, never `--join`. It kept a key that had been removed, and three of four shards stayed shut. Starting it after the founders answer avoids that.

@@ -16,7 +16,7 @@ At first a cold leader gave way to any warm peer. After a power cut on all nodes
 
 **Why it was undone.** A new model tester ran it with the default warm-up, where our scripts use none, and found three new bugs. A joiner asked its founders before their HTTP ports were open, so after a restart of all
 nodes it ran on its old settings and keys, and at new addresses the cluster never came back. A node that couldn't open its port exited 0, because the shutdown hook was now added first. And `status` called a node `ready` while its port was closed.
-That is worse than 18 s of refusals. The way forward is to let `Admission.awaitFounder` ask the `--join` members, keep a failure's exit code, and report the warm-up. `Stores.setWarmingUp` stays for that, and no node calls it yet.
+The first still shows without the change if all are started at once (bug-40-new-addresses.md), but the change made it certain. Together that is worse than 18 s of refusals. The way forward is to let `Admission.awaitFounder` ask the `--join` members, keep a failure's exit code, and report the warm-up. `Stores.setWarmingUp` stays for that, and no node calls it yet.
 `StartingIT.aRestartedNodeHearsItsPeersWhileItWarmsUp` is expected to fail.
 
 ## A slow disk kept its shards
