@@ -141,4 +141,7 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 | `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | Open |
 | The simulation's shoppers always send a `Fencing-Token` | Bug 10 | Seeds no longer cover callers without one | Open |
 
+The pages' test of 15 open orders failed in one of four full runs. By the code, its stand-in for the node still answered reads that had begun before the node was "cut off", and such an answer
+rightly ends the page's warning. Those reads now fail too, and the assertions are the same.
+
 Nobody read the changed tests under `node/` and `directory/` that came with the fixes to storage.

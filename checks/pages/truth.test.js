@@ -44,9 +44,11 @@ describe("with a long retry budget", () => {
     const { orders } = await cluster.ask("/v1/customers/many/orders");
     const newest = orders.slice(0, 10);
     await page.route("**/orders?*", (route) => route.fulfill({ json: { orders: newest, next_cursor: "more" } }));
+    // An answer that came after the node was cut off would rightly end the warning.
+    let reachable = true;
     for (const order of newest) {
       await page.route(`**/orders/${order.id}*`, (route) =>
-        setTimeout(1000).then(() => route.fulfill({ json: order })),
+        setTimeout(1000).then(() => (reachable ? route.fulfill({ json: order }) : route.abort())),
       );
     }
     await cluster.setFaults("payment", []);
@@ -55,6 +57,7 @@ describe("with a long retry budget", () => {
     }
 
     await page.route("**/v1/**", (route) => route.abort());
+    reachable = false;
     await sees(page, "We can't reach the shop just now.");
     assert.equal(await showing(page, UNCHARGED), 0);
     assert.equal(await showing(page.getByRole("article").last(), "You were charged"), 1);
