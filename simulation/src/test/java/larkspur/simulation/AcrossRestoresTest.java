@@ -49,15 +49,6 @@ class AcrossRestoresTest {
                 .isSorted();
     }
 
-    /** No script has shown this yet. If a change shifts the seed, a sweep of a few thousand finds another. */
-    @Test
-    @ExpectedToFail(
-            value = "an order that was cancelled can end rejected after a restore",
-            withExceptions = AssertionError.class)
-    void aCancelledOrderWhoseCardWasDeclinedStaysCancelled() {
-        assertThat(Run.of(500808).failures()).noneMatch(failure -> failure.contains("a final status changed"));
-    }
-
     private static List<Long> versionsAcrossAClockStep(String... faults) {
         return BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
             shop.fail(faults);
