@@ -21,4 +21,17 @@ has no known call would have refused the commonest one: putting a proxy in befor
 **What a tester of the fix found.** Founders of release 0.2.0 that each had an address of their own refused each other after the upgrade, so such regions are now marked as inherited. And a node
 that had joined could start from its remembered list and call the old records, so founders now hold it to their addresses too. `RegionMovesTest` has both.
 
-**Not covered.** Two joined nodes with a stale list, which connect to each other. An address that stays the same and comes to lead elsewhere, and a copy of the records that is under a few minutes old.
+**Nodes that joined** stayed open for a while. With the list of their last start they connected to each other and called the old records. Three changes close that:
+
+- A node that starts without a founder's answer calls nothing until a founder, or a node that has heard one, answers it over a connection whose lists agree (`ListConfirmation`).
+  It can't do better: the old records still answer, and nothing on its disk says that the founders have changed.
+- A joined node is given the former addresses too, so two of them are held to the same rule as founders.
+- A founder that finds no other founder running asks the joined nodes in its map, and is refused if one of them calls other records.
+
+The cost is that orders wait if all nodes restart and no founder does. The tests are `ListConfirmationTest`, `RegionMovesTest.twoNodesThatJoinedDoNotConnectIfTheyCallOtherRecords` and
+`StartingIT.foundersDoNotChangeToOtherRecordsWhileANodeThatJoinedCallsTheOldOnes`.
+
+**A mistyped address** could not be corrected once an order had tried it, since a region counted as called when a call was queued. It now counts when a request is first written
+(`StartingIT.aMistypedAddressThatNoCallReachedCanBeCorrected`). One that reached some other server still can't be, as that server may have executed the call.
+
+**Not covered.** A joined node that is left running through a change of records, against the manual, and that the starting founder can't reach. An address that stays the same and comes to lead elsewhere, and a copy of the records that is under a few minutes old.

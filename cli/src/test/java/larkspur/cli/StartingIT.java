@@ -140,6 +140,43 @@ class StartingIT {
     }
 
     @Test
+    void foundersDoNotChangeToOtherRecordsWhileANodeThatJoinedCallsTheOldOnes() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+            cluster.run("up", "--nodes=4").succeeded();
+            for (int node = 0; node < 3; node++) {
+                cluster.kill(node);
+                Files.delete(data(cluster, node).resolve("regions"));
+            }
+            requireRefusal(
+                    cluster,
+                    option -> option.startsWith("--payment-url=") ? option + ",http://127.0.0.1:1" : option,
+                    "of the running nodes");
+        }
+    }
+
+    @Test
+    void aMistypedAddressThatNoCallReachedCanBeCorrected() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
+            cluster.kill(0);
+            Files.delete(data(cluster, 0).resolve("regions"));
+            Process mistyped = start(
+                    cluster,
+                    0,
+                    option -> option.startsWith("--payment-url=") ? "--payment-url=http://127.0.0.1:1" : option);
+            cluster.awaitReady(0);
+            JsonNode order = cluster.storefront(0).place("ada", Storefront.Basket.PLAIN);
+            cluster.storefront(0).awaitField(order, "reason", "payment_unavailable");
+            mistyped.destroyForcibly().waitFor();
+
+            Process corrected = cluster.startByHand(0);
+            await().atMost(Run.PATIENCE)
+                    .until(() -> !corrected.isAlive() || Api.isOk(cluster.url(0).resolve("/readyz")));
+            assertThat(corrected.isAlive()).isTrue();
+            cluster.storefront(0).awaitField(order, "charge", "charged");
+        }
+    }
+
+    @Test
     void newFilesArePrivateUnderAnyUmaskAndOldOnesAreMadeSo() throws Exception {
         Path archive = dir.resolve("archive");
         try (var cluster = TestCluster.up(dir.resolve("shop"), "--shards=3", "--archive=" + archive)) {

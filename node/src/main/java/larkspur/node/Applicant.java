@@ -97,6 +97,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                                         welcome.getMap().getCluster()))
                 .map(answer -> welcome.toBuilder()
                         .setSettings(answer.getSettings())
+                        .setRegions(answer.getRegions())
                         .setFirstHand(true)
                         .build());
     }
@@ -111,6 +112,14 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     /** The welcome of the first to answer among a few members chosen at random. It changes nothing, here or in the cluster. */
     Optional<Welcome> enquire(Trust trust) throws InterruptedException {
         return firstAnswer(members, trust, _ -> true);
+    }
+
+    /** The welcome of one of this cluster's nodes at these URLs that is calling the providers. */
+    Optional<Welcome> enquireOfCallers(List<URI> nodes, Trust trust) throws InterruptedException {
+        return firstAnswer(
+                nodes,
+                trust,
+                answer -> answer.getCalls() && ClusterId.agree(answer.getMap().getCluster(), history.cluster()));
     }
 
     private Optional<Welcome> firstAnswer(List<URI> asked, Trust trust, Predicate<Welcome> wanted)

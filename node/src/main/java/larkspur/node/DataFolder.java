@@ -3,6 +3,7 @@ package larkspur.node;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
+import larkspur.directory.v1.Seat;
 import larkspur.platform.PrivateFiles;
 import larkspur.platform.StorageFailure;
 import larkspur.storage.FileDisk;
@@ -70,6 +72,16 @@ public final class DataFolder {
             // orders.
             disk.delete(ClusterId.FILE);
             return History.of(MapFile.load(disk));
+        }
+    }
+
+    /** The URLs of the nodes that have joined, by the folder's map. */
+    static List<URI> joinedNodes(Path folder, int founders) {
+        try (FileDisk disk = new FileDisk(folder)) {
+            return MapFile.load(disk).getSeatsList().stream()
+                    .filter(seat -> seat.getNode() >= founders && seat.getState() != Seat.State.GONE)
+                    .map(seat -> URI.create(seat.getProfile().getUrl()))
+                    .toList();
         }
     }
 

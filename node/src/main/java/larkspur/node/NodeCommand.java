@@ -136,6 +136,12 @@ public final class NodeCommand implements Callable<Integer> {
         Optional<Welcome> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
         claim(settings);
+        if (running.isEmpty()) {
+            // Nodes that joined would go on with the old records, if they were left running through a change of the
+            // list.
+            running = asker.enquireOfCallers(
+                    DataFolder.joinedNodes(dataDir, settings.cluster().nodes().size()), security.members());
+        }
         try {
             RegionMoves.settle(settings, running.map(Applicant::settingsOf), security.providers());
         } catch (RegionMoves.Refusal e) {

@@ -70,7 +70,9 @@ final class NodeProcess {
         var _ = LetterCounts.getDescriptor();
         Pace pace = new Pace();
         NettyLoop loop = new NettyLoop("loop", pace);
-        ProviderRegions regions = ProviderRegions.of(settings);
+        ProviderRegions regions = admission
+                .map(given -> ProviderRegions.ofJoined(given.welcome()))
+                .orElseGet(() -> ProviderRegions.ofFounder(settings));
         PeerNetwork network = new PeerNetwork(
                 loop,
                 settings.id(),
@@ -120,7 +122,13 @@ final class NodeProcess {
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(Admission::map).ifPresent(map -> MapFile.save(folder.disk(), map));
-        ProviderClients providers = new ProviderClients(settings, regions, security.providers(), loop, network);
+        ListConfirmation list = new ListConfirmation(
+                loop,
+                network,
+                settings.id(),
+                settings.cluster().nodes().size(),
+                admission.map(given -> given.welcome().getFirstHand()).orElse(true));
+        ProviderClients providers = new ProviderClients(settings, regions, list, security.providers(), loop, network);
         Node node = Node.start(
                 settings,
                 new Surroundings(
@@ -150,6 +158,7 @@ final class NodeProcess {
         network.locateOthers(id -> Optional.ofNullable(node.directory().peerAddress(id))
                 .map(NodeProcess::peer)
                 .orElse(null));
+        list.start(() -> node.directory().atlas().seats());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
         NodeMetrics.show(node.archive(), registry);
@@ -163,7 +172,14 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                new Reception(settings, admission.isEmpty(), node.directory(), pace, new Pages(api)));
+                new Reception(
+                        settings,
+                        admission.isEmpty(),
+                        regions.regions(),
+                        list,
+                        node.directory(),
+                        pace,
+                        new Pages(api)));
         server.paceStrangers();
         server.countIn(node.cluster().budget());
         return new Running(node, api, server);

@@ -17,8 +17,16 @@ final class ProviderClients {
     private final Trust trust;
     private final NettyLoop loop;
     private final RegionWatch watch;
+    private final ListConfirmation list;
 
-    ProviderClients(NodeSettings settings, ProviderRegions regions, Trust trust, NettyLoop loop, Network network) {
+    ProviderClients(
+            NodeSettings settings,
+            ProviderRegions regions,
+            ListConfirmation list,
+            Trust trust,
+            NettyLoop loop,
+            Network network) {
+        this.list = list;
         this.cluster = settings.cluster();
         this.trust = trust;
         this.loop = loop;
@@ -29,14 +37,15 @@ final class ProviderClients {
                 settings.id(),
                 cluster.nodes().size(),
                 regions.regions(),
-                regions.founder() ? new RegionsFile(settings.dataDir()).writer() : _ -> {});
+                settings.id() < cluster.nodes().size() ? new RegionsFile(settings.dataDir()).writer() : _ -> {});
     }
 
     List<HttpClient> of(ProviderKind provider) {
         List<URI> urls = provider.in(cluster);
         ClientLimits limits = ClientLimits.ofProviderRegion(urls.size());
         return IntStream.range(0, urls.size())
-                .mapToObj(index -> watch.watch(provider, index, new Http2Client(loop, urls.get(index), trust, limits)))
+                .mapToObj(index ->
+                        list.guard(watch.watch(provider, index, new Http2Client(loop, urls.get(index), trust, limits))))
                 .toList();
     }
 }

@@ -9,14 +9,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
+import larkspur.node.v1.Welcome;
 import larkspur.transport.Terms;
 import larkspur.transport.Urls;
 
 /**
  * The providers' regions, as nodes compare them. A customer's region is chosen by its place in the list, so a node with another
  * number or order of regions, or with an address that leads elsewhere, would look a call up where it was never made, and make it
- * again. A founder must therefore share an address for each region with each peer: the present one, or one that it has {@linkplain
- * RegionMoves moved} from. Two nodes that joined have their lists from founders, from before or after a move.
+ * again. A node must therefore share an address for each region with each peer: the present one, or one that was {@linkplain
+ * RegionMoves moved} from. A node that joined has both from a founder.
  */
 record ProviderRegions(Regions regions, boolean founder) implements Terms {
     private static final String FORMAT = "2";
@@ -25,12 +26,20 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
     /** Stands among a region's addresses for those that the other founders had under release 0.2.0. */
     private static final String INHERITED = "*";
 
-    /** A founder must have stored its regions by now. */
-    static ProviderRegions of(NodeSettings settings) {
+    /** The founder must have stored its regions by now. */
+    static ProviderRegions ofFounder(NodeSettings settings) {
         Regions own = of(settings.cluster());
-        boolean founder = settings.id() < settings.cluster().nodes().size();
-        return new ProviderRegions(
-                founder ? new RegionsFile(settings.dataDir()).read(own).orElse(own) : own, founder);
+        return new ProviderRegions(new RegionsFile(settings.dataDir()).read(own).orElse(own), true);
+    }
+
+    static ProviderRegions ofJoined(Welcome welcome) {
+        if (welcome.hasRegions()) {
+            return new ProviderRegions(welcome.getRegions(), false);
+        }
+        Regions.Builder regions = of(Applicant.settingsOf(welcome)).toBuilder();
+        regions.getPaymentBuilderList().forEach(region -> region.setInherited(true));
+        regions.getWarehouseBuilderList().forEach(region -> region.setInherited(true));
+        return new ProviderRegions(regions.build(), false);
     }
 
     static Regions of(ClusterSettings settings) {
@@ -75,12 +84,15 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
                 .collect(Collectors.joining(","));
     }
 
-    private Optional<String> conflict(ProviderKind provider, String text, boolean otherFounder) {
-        List<List<String>> own =
-                provider.in(regions).stream().map(ProviderRegions::addresses).toList();
-        List<List<String>> other = Stream.of(text.split(",", -1))
-                .map(region -> List.of(region.split("\\|", -1)))
-                .toList();
+    /** Whether the other list has another number or order of regions. */
+    Optional<String> misfit(Regions other) {
+        return Stream.of(ProviderKind.values())
+                .flatMap(provider -> misfit(provider, addresses(provider, other)).stream())
+                .findFirst();
+    }
+
+    private Optional<String> misfit(ProviderKind provider, List<List<String>> other) {
+        List<List<String>> own = addresses(provider, regions);
         if (own.size() != other.size()) {
             return Optional.of("the number of regions in %s is %d here and %d there"
                     .formatted(provider.option, own.size(), other.size()));
@@ -92,14 +104,27 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
                 return Optional.of("the regions in %s are in another order, with %s as region %s here"
                         .formatted(provider.option, here, region));
             }
-            if ((founder || otherFounder)
-                    && Collections.disjoint(own.get(region), other.get(region))
-                    && !admits(own.get(region), other.get(region), otherFounder)
-                    && !admits(other.get(region), own.get(region), founder)) {
+        }
+        return Optional.empty();
+    }
+
+    private Optional<String> conflict(ProviderKind provider, String text, boolean otherFounder) {
+        List<List<String>> other = Stream.of(text.split(",", -1))
+                .map(region -> List.of(region.split("\\|", -1)))
+                .toList();
+        return misfit(provider, other).or(() -> otherRecords(provider, other, otherFounder));
+    }
+
+    private Optional<String> otherRecords(ProviderKind provider, List<List<String>> other, boolean otherFounder) {
+        List<List<String>> own = addresses(provider, regions);
+        for (int region = 0; region < own.size(); region++) {
+            if (Collections.disjoint(own.get(region), other.get(region))
+                    && !(founder && admits(own.get(region), other.get(region), otherFounder))
+                    && !(otherFounder && admits(other.get(region), own.get(region), founder))) {
                 return Optional.of(("%s has %s here and another address there, and nothing has shown that they lead to"
                                 + " the same records. Restart a node that joined. Start a founder that is wrong with the"
                                 + " others' list, and without its file '%s'")
-                        .formatted(provider.option, here, RegionsFile.NAME));
+                        .formatted(provider.option, own.get(region).getFirst(), RegionsFile.NAME));
             }
         }
         return Optional.empty();
@@ -108,6 +133,10 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
     /** A founder of 0.2.0 takes the word of a node that has its address from a founder, or has shown that it leads to one's records. */
     private static boolean admits(List<String> region, List<String> peers, boolean peerIsFounder) {
         return region.contains(INHERITED) && (!peerIsFounder || peers.size() > 1);
+    }
+
+    private static List<List<String>> addresses(ProviderKind provider, Regions regions) {
+        return provider.in(regions).stream().map(ProviderRegions::addresses).toList();
     }
 
     private static boolean lists(List<List<String>> regions, String address) {

@@ -8,6 +8,7 @@ import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.node.v1.Application;
+import larkspur.node.v1.Regions;
 import larkspur.node.v1.Welcome;
 import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
@@ -17,13 +18,35 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Takes in nodes that join, on the API's port, and leaves every other request to the API. */
 record Reception(
-        NodeSettings settings, boolean firstHand, String clusterJson, Directory directory, Pace pace, HttpHandler api)
+        NodeSettings settings,
+        boolean firstHand,
+        String clusterJson,
+        Regions regions,
+        ListConfirmation list,
+        Directory directory,
+        Pace pace,
+        HttpHandler api)
         implements HttpHandler {
     static final String PATH = "/internal/join";
 
     /** Writes the settings now, as the first use of Jackson's mapper would stall a loop that is serving orders. */
-    Reception(NodeSettings settings, boolean firstHand, Directory directory, Pace pace, HttpHandler api) {
-        this(settings, firstHand, JsonMapper.shared().writeValueAsString(settings.cluster()), directory, pace, api);
+    Reception(
+            NodeSettings settings,
+            boolean firstHand,
+            Regions regions,
+            ListConfirmation list,
+            Directory directory,
+            Pace pace,
+            HttpHandler api) {
+        this(
+                settings,
+                firstHand,
+                JsonMapper.shared().writeValueAsString(settings.cluster()),
+                regions,
+                list,
+                directory,
+                pace,
+                api);
     }
 
     @Override
@@ -87,6 +110,8 @@ record Reception(
                 .setNode(node)
                 .setSettings(clusterJson)
                 .setFirstHand(firstHand)
+                .setRegions(regions)
+                .setCalls(list.isConfirmed())
                 .setMap(directory.atlas().since(0))
                 .setConfirmed(directory.isConfirmed())
                 .build();

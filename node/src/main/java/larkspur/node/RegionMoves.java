@@ -18,7 +18,7 @@ import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 
 /**
- * Holds a starting founder's regions against those that it had before or, if it had none, against a running founder's. A new address
+ * Holds a starting founder's regions against those that it had before or, if it had none, against a running node's. A new address
  * must find a call that was answered at the old one. If the node knows of no such call, it makes one there that moves nothing.
  *
  * @param tries how often a provider is asked, a second apart, since it may be starting too
@@ -71,11 +71,10 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
     Regions settle(Regions own, Optional<Regions> running) throws Refusal, IOException, InterruptedException {
         Optional<Regions> stored = file.read(own);
         Regions before = stored.or(() -> running).orElse(own);
-        Optional<String> objection =
-                new ProviderRegions(own, false).objectionTo(new ProviderRegions(before, false).text());
+        Optional<String> objection = new ProviderRegions(own, true).misfit(before);
         if (objection.isPresent()) {
             throw new Refusal("The provider regions differ from those %s: %s."
-                    .formatted(stored.isPresent() ? "in " + file.path() : "of the running founders", objection.get()));
+                    .formatted(stored.isPresent() ? "in " + file.path() : "of the running nodes", objection.get()));
         }
         Regions.Builder settled = before.toBuilder();
         for (ProviderKind provider : ProviderKind.values()) {
@@ -84,7 +83,7 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
                 Region.Builder region = provider.in(settled, index);
                 String url = regions.get(index).getUrl();
                 if (!isSame(url, region.getUrl())) {
-                    // While founders run with another address, they may call it at any moment.
+                    // While nodes run with another address, they may call it at any moment.
                     boolean inUse = running.isPresent() && !lists(provider.in(running.get()), url);
                     move(provider, index, regions.size(), region, url, inUse);
                 }

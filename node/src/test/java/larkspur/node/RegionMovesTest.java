@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.node.v1.AnsweredCall;
 import larkspur.node.v1.Regions;
+import larkspur.node.v1.Welcome;
 import larkspur.providers.Records;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RegionMovesTest {
     private final List<String> keysAtA = new ArrayList<>();
@@ -50,7 +50,7 @@ class RegionMovesTest {
     })
     void anotherNumberOrOrderIsRefusedAndNotStored(String right, String wrong, String cause) throws Exception {
         assertThatThrownBy(() -> start(wrong, right))
-                .hasMessageContainingAll("running founders", "--warehouse-url", cause);
+                .hasMessageContainingAll("running nodes", "--warehouse-url", cause);
         start(right, null);
         assertThatThrownBy(() -> start(wrong, null))
                 .hasMessageContainingAll(folder.toString(), "--warehouse-url", cause);
@@ -137,13 +137,17 @@ class RegionMovesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A node that joined doesn't know which addresses the founders have moved between",
-            withExceptions = AssertionError.class)
     void twoNodesThatJoinedDoNotConnectIfTheyCallOtherRecords() {
         assertThat(new ProviderRegions(regions("a"), false)
                         .objectionTo(new ProviderRegions(regions("staging"), false).text()))
                 .isPresent();
+    }
+
+    @Test
+    void twoNodesThatJoinedMayBeOneMoveApart() throws Exception {
+        Welcome moved = Welcome.newBuilder().setRegions(start("a2", "a")).build();
+        assertThat(ProviderRegions.ofJoined(moved).objectionTo(new ProviderRegions(regions("a"), false).text()))
+                .isEmpty();
     }
 
     private static Optional<String> objectionToJoined(Regions founders, Regions joined) {

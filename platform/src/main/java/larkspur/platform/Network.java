@@ -22,7 +22,8 @@ public interface Network {
         DIRECTORY(5),
         DISK_FILLING(6),
         PROVIDER_REGIONS(7),
-        FEED(9);
+        FEED(9),
+        PROVIDER_LIST(12);
 
         public final int number;
 

@@ -19,16 +19,13 @@ public final class CallSampler implements HttpClient {
 
     private final HttpClient region;
     private final Loop loop;
-    private final Runnable onFirstCall;
     private final Consumer<KnownCall> onSample;
     private final Verdicts verdicts = new Verdicts();
-    private boolean called;
     private long dueNanos;
 
-    public CallSampler(HttpClient region, Loop loop, Runnable onFirstCall, Consumer<KnownCall> onSample) {
+    public CallSampler(HttpClient region, Loop loop, Consumer<KnownCall> onSample) {
         this.region = region;
         this.loop = loop;
-        this.onFirstCall = onFirstCall;
         this.onSample = onSample;
         this.dueNanos = loop.nanoTime();
     }
@@ -39,10 +36,6 @@ public final class CallSampler implements HttpClient {
         if (key == null) {
             region.send(request, timeout, callback);
             return;
-        }
-        if (!called) {
-            called = true;
-            onFirstCall.run();
         }
         KnownCall call = callIn(request.body(), key);
         region.send(request, timeout, result -> {

@@ -47,6 +47,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     private long waitingBytes;
     private long nextWarningNanos;
     private boolean closed;
+    private @Nullable Runnable beforeFirstPost;
 
     /** May be made on any thread. A path in the URL goes before each request's. */
     public Http2Client(NettyLoop loop, URI baseUrl) {
@@ -115,6 +116,11 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         return pool.concurrency();
     }
 
+    /** Sets what runs when a POST is first about to be written. Until then this client has changed nothing at the server. */
+    public void beforeFirstPost(Runnable listener) {
+        beforeFirstPost = listener;
+    }
+
     /** Fails every open call. Call it from any thread, before closing the loop. */
     @Override
     public void close() {
@@ -140,6 +146,10 @@ public final class Http2Client implements HttpClient, AutoCloseable {
             Call call = waiting.first();
             HttpRequest request = endWait(call);
             if (call.deadlineNanos - loop.nanoTime() > 0) {
+                if (beforeFirstPost != null && request.method().equals("POST")) {
+                    beforeFirstPost.run();
+                    beforeFirstPost = null;
+                }
                 connection.start(call, request);
             } else {
                 call.timed.remove();

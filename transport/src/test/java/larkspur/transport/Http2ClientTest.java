@@ -125,6 +125,22 @@ class Http2ClientTest {
     }
 
     @Test
+    void aPostThatNeverLeftIsNotTheFirst() {
+        HttpRequest post = HttpRequest.post("/", Headers.NONE, new byte[1]);
+        HttpServer server = rig.serve(Rig::echo);
+        Http2Client client = new Http2Client(rig.loop, Rig.url(server));
+        AtomicInteger told = new AtomicInteger();
+        client.beforeFirstPost(told::incrementAndGet);
+
+        assertThat(send(client, GET).join()).isInstanceOf(HttpResponse.class);
+        assertThat(rig.send(client, post, Duration.ZERO).join()).isInstanceOf(NotSent.class);
+        assertThat(told).hasValue(0);
+        send(client, post).join();
+        send(client, post).join();
+        assertThat(told).hasValue(1);
+    }
+
+    @Test
     void aWrittenRequestIsInDoubtWhateverEndsItsStream() throws IOException {
         try (ServerSocket listener = Rig.listen()) {
             HttpClient client = new Http2Client(rig.loop, Rig.url(listener.getLocalPort()));
