@@ -95,6 +95,17 @@ class JudgeTest(unittest.TestCase):
     def test_an_honest_record_passes(self) -> None:
         self.assertEqual({}, judge(honest_record()).stories)
 
+    def test_only_a_refused_capture_lets_a_confirmed_order_count_a_replay(self) -> None:
+        for refused in (True, False):
+            with self.subTest(refused=refused):
+                record = honest_record()
+                record.calls = [call for call in record.calls if call.kind != "audit" and call.order != "good"]
+                record.calls.append(read(2.35, "good", **CONFIRMED | {"version": 5, "charge": "charging"}))
+                record.calls.append(read(4, "good", **CONFIRMED | {"replays": 1}))
+                if refused:
+                    record.ledger.append(entry("good", "capture", 2.4, executed=False, result="no_hold"))
+                self.assertEqual(refused, "P6" not in judge(record).stories)
+
     def test_an_older_answer_to_an_overlapping_read_passes(self) -> None:
         record = honest_record()
         record.calls.append(read(1.9, "good")._replace(end=5))

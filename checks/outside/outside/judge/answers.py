@@ -44,7 +44,8 @@ def status_moves_forward(evidence: Evidence, verdicts: Verdicts) -> None:
         for later in order.sightings:
             for earlier in first_of_state.values():
                 if earlier.end < later.start:
-                    verdicts.expect("P6", _may_follow(earlier.view, later.view, replayed), "went back", earlier, later)
+                    follows = _may_follow(earlier.view, later.view, replayed, order.first("no_hold") < later.end)
+                    verdicts.expect("P6", follows, "went back", earlier, later)
             twin = first_of_version.setdefault(later.view.version, later)
             if twin is not later:
                 verdicts.expect("D2", twin.view == later.view, "two states under one version", twin, later)
@@ -56,7 +57,7 @@ def _charge_may_follow(a: str, b: str) -> bool:
     return a != "charged" if b == "unknown" else a == "unknown" or CHARGES[a] <= CHARGES[b]
 
 
-def _may_follow(a: View, b: View, replay_forgotten: bool) -> bool:
+def _may_follow(a: View, b: View, replay_forgotten: bool, capture_refused: bool) -> bool:
     charged_again = (a.charge, b.charge) == ("failed", "charging") and b.replays > a.replays
     if b.version < a.version or not (charged_again or _charge_may_follow(a.charge, b.charge)):
         return False
@@ -64,7 +65,7 @@ def _may_follow(a: View, b: View, replay_forgotten: bool) -> bool:
         return False
     if a.status in FINAL:
         may_have_failed = a.charge == "failed" or (a.charge != "charged" and b.version > a.version + 1)
-        capture_replayed = a.status == "confirmed" and may_have_failed
+        capture_replayed = a.status == "confirmed" and may_have_failed and capture_refused
         return (b.status, b.reason) == (a.status, a.reason) and (b.replays == a.replays or capture_replayed)
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
         return b.status != "pending" and (b.replays > a.replays or replay_forgotten)

@@ -1,6 +1,7 @@
 """What docs/feed.md promises of the topic, held against the orders and the ledgers."""
 
 import json
+import math
 from typing import Any
 
 from ..record import Event, View, total
@@ -50,6 +51,7 @@ def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[st
     return _failed(
         course=[kind for kind in types if kind not in PAUSES] in _courses(final),
         replays=0 <= final.replays - types.count("order.replayed") <= types.count("payment.capture_failed"),
+        refused="payment.capture_failed" not in types or order.first("no_hold") < math.inf,
         stuck="order.stuck" in types or all(seen.view.status not in ("stuck", "cancelled") for seen in order.sightings),
         placed=placed.items() <= data.get("order.placed", {}).items(),
         tracking=data.get("order.confirmed", {}).get("tracking_number") == final.tracking_number,

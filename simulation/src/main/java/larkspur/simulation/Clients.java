@@ -116,20 +116,31 @@ final class Clients {
 
     /** Any other request of an operator's. The callback gets null unless it succeeded. */
     void operate(String method, String target, String json, Consumer<@Nullable JsonNode> then) {
-        if (method.equals("POST") && target.equals("/v1/replays")) {
-            // A job names no order, and may run although its answer is lost.
-            acceptedReplays.add(Exchange.newBuilder()
-                    .setSentMicros(story.micros())
-                    .setAnsweredMicros(story.micros())
-                    .build());
+        // A job names no order, and may run although its answer is lost.
+        Exchange job = Exchange.newBuilder()
+                .setSentMicros(story.micros())
+                .setAnsweredMicros(story.micros())
+                .build();
+        boolean replays = method.equals("POST") && target.equals("/v1/replays");
+        if (replays) {
+            acceptedReplays.add(job);
         }
         send(
                 dice.pick(fleet.inService()),
                 HttpRequest.of(method, target, OPERATOR, json.getBytes(StandardCharsets.UTF_8)),
-                result -> then.accept(
-                        result instanceof HttpResponse response && response.status() / 100 == 2
-                                ? JsonMapper.shared().readTree(response.body())
-                                : null));
+                result -> {
+                    JsonNode answer = result instanceof HttpResponse response && response.status() / 100 == 2
+                            ? JsonMapper.shared().readTree(response.body())
+                            : null;
+                    if (replays && (result instanceof HttpClient.NotSent || tookNothing(answer))) {
+                        acceptedReplays.remove(job);
+                    }
+                    then.accept(answer);
+                });
+    }
+
+    private static boolean tookNothing(@Nullable JsonNode job) {
+        return job != null && job.get("matched").asLong() == 0;
     }
 
     private void record(Exchange.Builder asked, HttpRequest request, Consumer<Exchange> then) {
@@ -139,7 +150,7 @@ final class Clients {
         int place = history.size();
         history.add(exchange.build());
         int shard = Buckets.shardOf(Buckets.of(asked.getCustomer()), shards);
-        sendFenced(node, shard, request, result -> {
+        Consumer<HttpClient.Result> answered = result -> {
             Requests.addAnswer(result, exchange.setAnsweredMicros(story.micros()));
             for (SeenOrder.Builder order : exchange.getOrdersBuilderList()) {
                 latest.put(
@@ -152,7 +163,17 @@ final class Clients {
             }
             history.set(place, exchange.build());
             then.accept(history.get(place));
-        });
+        };
+        if (callsWithoutToken(asked.getCustomer())) {
+            send(node, request, answered);
+        } else {
+            sendFenced(node, shard, request, answered);
+        }
+    }
+
+    /** A quarter of the customers shop at a storefront that speaks plain HTTP. */
+    private static boolean callsWithoutToken(String customer) {
+        return Math.floorMod(customer.hashCode(), 4) == 0;
     }
 
     /** As the Java client does. */

@@ -12,7 +12,7 @@ record Excuses(Backups backups, List<Exchange> replays) {
         List<Effect> holds = order.effects(Step.PAYMENT);
         if (finding.contains("a further authorization with no replay to explain it")) {
             // A restore takes back the count of replays, but not the holds that they made.
-            return holds.stream().skip(1).anyMatch(hold -> backups.isForgotten(hold.fromMicros()));
+            return holds.stream().skip(1).anyMatch(this::followsForgottenReplay);
         }
         if (finding.contains("showed stuck (") && finding.endsWith("executed later, with no replay between")) {
             return holds.stream()

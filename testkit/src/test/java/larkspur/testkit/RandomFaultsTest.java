@@ -1,10 +1,11 @@
 package larkspur.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import larkspur.testkit.SimulatedNetwork.Conditions;
@@ -32,7 +33,7 @@ class RandomFaultsTest {
     @MethodSource("seeds")
     void oneReplicaSurvivesLossesOfPower(long seed) {
         Office office = new Office(seed, 1, Office.TINY);
-        cutAllPowerOften(office, 20);
+        cutAllPowerOften(office);
         office.checkEveryReplica();
     }
 
@@ -76,21 +77,31 @@ class RandomFaultsTest {
                 .isEqualTo(first.simulation.network().packetsSent());
     }
 
-    @Test
-    void anAcknowledgementBeforeItsFsyncIsCaught() {
-        // Only a cut that takes the last frame from both nodes that hold it can show this, which is about one in 25.
-        int cuts = 200;
-        cutAllPowerOften(new Office(1, 3, Office.TINY), cuts);
-
-        Office planted = new Office(1, 3, Office.TINY);
-        planted.nodes.forEach(node -> planted.cluster.disk(node).acknowledgeBeforeSyncing());
-        assertThatThrownBy(() -> cutAllPowerOften(planted, cuts))
-                .hasMessageContaining("An acknowledged write is missing");
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void threeReplicasSurviveLossesOfAllPower(long seed) {
+        Office office = new Office(seed, 3, Office.TINY);
+        cutAllPowerOften(office);
+        office.checkEveryReplica();
     }
 
-    private static void cutAllPowerOften(Office office, int cuts) {
+    /** Only a cut that takes the last frame from both nodes that hold it can show this, so not every seed does. */
+    @Test
+    void anAcknowledgementBeforeItsFsyncIsCaughtByTheSameCuts() {
+        assertThat(seeds().mapToObj(RandomFaultsTest::failureWithLateSyncs).filter(Objects::nonNull))
+                .hasSizeGreaterThanOrEqualTo((int) seeds().count() / 5)
+                .anySatisfy(failure -> assertThat(failure).hasMessageContaining("An acknowledged write is missing"));
+    }
+
+    private static Throwable failureWithLateSyncs(long seed) {
+        Office planted = new Office(seed, 3, Office.TINY);
+        planted.nodes.forEach(node -> planted.cluster.disk(node).acknowledgeBeforeSyncing());
+        return catchThrowable(() -> cutAllPowerOften(planted));
+    }
+
+    private static void cutAllPowerOften(Office office) {
         RandomGenerator random = office.simulation.newRandom();
-        for (int cut = 0; cut < cuts; cut++) {
+        for (int cut = 0; cut < 20; cut++) {
             office.awaitLeader(0);
             office.run(random.nextDouble());
             office.nodes.forEach(node -> office.cluster.losePowerAtChange(node, random.nextInt(1, 4)));
