@@ -120,6 +120,12 @@ final class Consensus {
         return state.candidateState() != null;
     }
 
+    /** Whether the message is a vote that helps this candidate to win. */
+    boolean countsVote(Raft message) {
+        Raft.Vote vote = message.getVote();
+        return isTakingOver() && message.getTerm() == term() && vote.getGranted() && !vote.getPreVote();
+    }
+
     boolean seeksPreVotes() {
         return state.preCandidateState() != null;
     }

@@ -175,6 +175,9 @@ final class Replica {
             if (message.hasAppended() || message.hasVoteRequest()) {
                 message.setPlan(group.assignment().plan());
             }
+            if (message.hasVote()) {
+                message.setDoubtsLog(gate.doubtsLog());
+            }
             message.setCanLead(isReady() && mayStand())
                     .setNotYet(needsTurn() && !host.uptake.hasInvited(this))
                     .setRowsLost(rows.areLost())
@@ -226,6 +229,9 @@ final class Replica {
         }
         if (takesNoEntries && message.getAppend().getEntriesCount() > 0) {
             return;
+        }
+        if (message.getDoubtsLog() && consensus.countsVote(message)) {
+            gate.shareDoubt(message.getTerm());
         }
         consensus.receive(from, message);
         if (message.hasAppend() && message.getTerm() == consensus.term()) {

@@ -234,7 +234,10 @@ final class StartGate {
         open = true;
         witnesses = List.copyOf(required());
         int term = Math.max(highestTerm, Math.max(log.term(), log.last().term()));
-        int openedInTerm = Math.max(term, floor().term());
+        // A peer that stayed up may still lead in a term that the others had left behind before they were restored.
+        // A new term deposes it, and this replica's vote then tells the next leader of the doubt.
+        boolean deposes = isVoter(group.self()) && countVouching() > 0 && !areWitnessesEnough();
+        int openedInTerm = Math.max(term, floor().term()) + (deposes ? 1 : 0);
         firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
         log.vote(openedInTerm, group.self());
         return true;
@@ -247,13 +250,39 @@ final class StartGate {
     boolean isPastFloor() {
         if (!pastFloor && open && log.positionOf(log.syncedIndex()).reaches(floor())) {
             pastFloor = true;
-            stayedUp |= witnesses.stream().anyMatch(node -> !gone.contains(node) && peer(node).stayedUp);
+            stayedUp |= areWitnessesEnough();
         }
         return pastFloor;
     }
 
+    /** Whether every majority has a voter that stayed up. One such voter is too few, since the others may have committed without it. */
+    private boolean areWitnessesEnough() {
+        return 2 * countVouching() >= Math.max(1, group.members().getVotersCount());
+    }
+
+    private long countVouching() {
+        return witnesses.stream()
+                .filter(node -> isVoter(node) && !gone.contains(node) && peer(node).stayedUp)
+                .count();
+    }
+
+    private boolean isVoter(int node) {
+        return group.members().getVotersList().contains(node);
+    }
+
+    /** Whether a majority may have lost a commit together, and no leader's write is known to have recorded that. */
+    boolean doubtsLog() {
+        return isPastFloor() ? !stayedUp : !areWitnessesEnough();
+    }
+
+    /** This replica is being elected with the vote of one that {@link #doubtsLog doubts}, so its term must start cold. */
+    void shareDoubt(int term) {
+        stayedUp = false;
+        firstLiveTerm = term;
+    }
+
     /**
-     * Whether this replica can vouch for the group's log: it has caught up with a peer that could, or it has applied a write of a
+     * Whether this replica can vouch for the group's log: it has caught up with enough peers that could, or it has applied a write of a
      * leader that it has heard from since it caught up, or that was elected since it started. That leader's first write recorded the cold start, if there was one.
      */
     boolean hasStayedUp() {
@@ -284,7 +313,7 @@ final class StartGate {
             return false;
         }
         learnEpochs(message.getEpochsList());
-        if (message.hasAppend() && isPastFloor()) {
+        if (message.hasAppend() && message.getTerm() >= log.term() && isPastFloor()) {
             // Its peers may have elected this leader before this gate opened. Below the floor it proves nothing,
             // since the peers may yet be restored, and lower the floor to what this replica has.
             firstLiveTerm = Math.min(firstLiveTerm, message.getTerm());

@@ -55,8 +55,8 @@ public interface Store {
     void whenConfirmed(Runnable task);
 
     /**
-     * Whether every replica has started anew since the group last committed a write. All their disks may then be old copies,
-     * which nothing on them can show. The next leader is told the same, unless this one's first write commits.
+     * Whether a majority of the replicas has started anew together since the group last committed a write. Their disks may then be
+     * old copies, which nothing on them can show. The next leader is told the same, unless this one's first write commits.
      */
     boolean isColdStart();
 

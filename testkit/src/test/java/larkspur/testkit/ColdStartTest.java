@@ -10,9 +10,10 @@ import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
 import larkspur.replication.Stores;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** When a leader takes its group for one in which no replica stayed up. */
+/** When a leader takes its group for one in which too few replicas stayed up. */
 class ColdStartTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
     private static final int LATE = 1;
@@ -72,7 +73,6 @@ class ColdStartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a replica never stops vouching", withExceptions = AssertionError.class)
     void norDoesOneThatWasCutOffBeforeItsPeersWereRestored() {
         NODES.forEach(cluster::start);
         cluster.stores(LATE).holdGates(false);
@@ -92,6 +92,52 @@ class ColdStartTest {
         simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
 
         assertThat(terms.getFirst().cold()).isTrue();
+    }
+
+    /** It wakes in its old term, which its peers have also gone back to. It need not even hear from both. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderThatSleptThroughItsPeersRestoreStartsCold(boolean hearsBoth) {
+        NODES.forEach(cluster::start);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        List<SimulatedDisk> copies =
+                NODES.stream().map(node -> cluster.disk(node).backUp()).toList();
+        simulation.network().isolate(0);
+        cluster.process(0).pause();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(terms).hasSize(2);
+
+        restore(2, copies);
+        restore(LATE, copies);
+        cluster.stores(LATE).holdGates(false);
+        terms.clear();
+        writing = false;
+        simulation.network().heal();
+        if (!hearsBoth) {
+            simulation.network().cut(0, 2);
+        }
+        cluster.process(0).resume();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(terms).first().extracting(Term::cold).isEqualTo(true);
+    }
+
+    @Test
+    void aRollingRestartIsNoColdStart() {
+        NODES.forEach(cluster::start);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        terms.clear();
+        for (int node : List.of(1, 2, 0, 2, 1, 0)) {
+            cluster.kill(node);
+            cluster.start(node);
+            cluster.stores(node).holdGates(false);
+            simulation.runUntil(() -> cluster.stores(node).status().getFirst().ready(), Office.PATIENCE);
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(terms).isNotEmpty().noneMatch(Term::cold);
     }
 
     private void restore(int node, List<SimulatedDisk> copies) {
