@@ -44,6 +44,7 @@ import larkspur.rules.Service;
 import larkspur.rules.Subject;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
+import larkspur.rules.Transactions;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.Verdict;
@@ -81,7 +82,7 @@ final class RulesBench {
 
     /** A piece that meets an unreadable row is undone: its rows, and the events that it sent. */
     boolean upkeep() {
-        return intakeRules.upkeep(piece -> {
+        Transactions pieces = piece -> {
             deliverAll();
             var before = new TreeMap<>(intake.rows);
             try {
@@ -92,7 +93,9 @@ final class RulesBench {
                 places.forEach(place -> place.inbox.clear());
                 return Optional.empty();
             }
-        });
+        };
+        intakeRules.prune(pieces);
+        return intakeRules.upkeep(pieces);
     }
 
     Reply place(String customer, String key, String token) {

@@ -24,7 +24,7 @@ public interface Disk {
     void delete(String path);
 
     /**
-     * How many bytes work that can wait, such as a merge or a snapshot, may add under a folder that exists. It leaves room for the
+     * How many bytes work that can wait, such as a merge or a snapshot, may add under a folder. It leaves room for the
      * writes that can't wait, and is negative once they are using that.
      */
     default long spareBytes(String folder) {

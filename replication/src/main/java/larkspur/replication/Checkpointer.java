@@ -10,12 +10,18 @@ final class Checkpointer {
 
     private static final int MOST_ENTRIES = 50_000;
 
+    /** While writes are stalled, a checkpoint of this part of a segment is worth its file. */
+    private static final int HURRIED_IN_A_SEGMENT = 32;
+
+    private static final int RETRY_PULSES = 2 * Pulse.PER_SECOND;
+
     private final Host host;
     private final Rows rows;
     private final GroupLog log;
     private long cleanAt;
     private long frozenAt;
     private double haste;
+    private boolean lacksRoom;
 
     Checkpointer(Host host, Rows rows, GroupLog log) {
         this.host = host;
@@ -41,7 +47,24 @@ final class Checkpointer {
         double segments = log.pinnedSegments() / (host.limits.keptSegments() / 2.0);
         double age = (double) (host.pulse.now() - cleanAt)
                 / host.limits.checkpointAge().dividedBy(Pulse.PERIOD);
-        return haste * Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
+        double usual = haste * Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
+        return host.pressure.stallsWrites() && canMakeRoom() ? 1 + usual : usual;
+    }
+
+    /** Whether a checkpoint, begun or not, would free some of the log or show a merge what is dead. */
+    boolean canMakeRoom() {
+        return !rows.applied().equals(rows.checkpoint())
+                && (log.pinnedSegments() > 0 || unwrittenBytes() > host.limits.segmentBytes() / HURRIED_IN_A_SEGMENT);
+    }
+
+    /** About what checkpoints have yet to add to the disk. */
+    long unwrittenBytes() {
+        return rows.recentBytes() + rows.frozenBytes();
+    }
+
+    /** Whether the last write found the disk full. */
+    boolean lacksRoom() {
+        return lacksRoom;
     }
 
     void begin() {
@@ -61,8 +84,17 @@ final class Checkpointer {
             cleanAt = host.pulse.now();
         }
         boolean ripe = host.pulse.now() - frozenAt >= RIPENING_PULSES || rows.recentBytes() > host.recentRowsBytes();
-        if (rows.stage() == Rows.Stage.FROZEN && ripe) {
-            rows.write(host.rowsWorker, () -> log.checkpointed(rows.checkpoint().index()));
+        lacksRoom |= rows.stage() == Rows.Stage.PUT_OFF;
+        boolean due = switch (rows.stage()) {
+            case FROZEN -> ripe || host.pressure.stallsWrites();
+            case PUT_OFF -> host.pulse.now() % RETRY_PULSES == 0;
+            case IDLE, WRITING -> false;
+        };
+        if (due) {
+            rows.write(host.rowsWorker, () -> {
+                lacksRoom = false;
+                log.checkpointed(rows.checkpoint().index());
+            });
         }
     }
 }

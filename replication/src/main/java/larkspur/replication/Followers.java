@@ -1,9 +1,12 @@
 package larkspur.replication;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import larkspur.replication.v1.Raft;
+import larkspur.replication.v1.Room;
 
 /** What a leader has heard from its followers in this term. */
 final class Followers {
@@ -19,6 +22,7 @@ final class Followers {
         long willingAt = Long.MIN_VALUE;
         boolean notYet;
         int handicapMillis;
+        Room room = Room.ROOM_ENOUGH;
     }
 
     private final Group group;
@@ -42,6 +46,7 @@ final class Followers {
         }
         follower.notYet = message.getNotYet();
         follower.handicapMillis = message.getHandicapMillis();
+        follower.room = message.getRoom();
         if (!message.getCanLead()) {
             follower.willingAt = Long.MIN_VALUE;
         } else if (message.hasAppended()) {
@@ -61,6 +66,28 @@ final class Followers {
                 .filter(node -> node == group.self() || !isSilent(node))
                 .count();
         return 2 * speaking > voters.size();
+    }
+
+    /**
+     * The room that the group has, given the leader's own. A voter that is making room is waited for. One that has none for good is
+     * not, while a majority can go on without it.
+     */
+    Room room(Room own) {
+        List<Integer> voters = group.members().getVotersList();
+        List<Room> rooms = Stream.concat(
+                        Stream.of(own),
+                        followers.entrySet().stream()
+                                .filter(each -> voters.contains(each.getKey()) && !isSilent(each.getKey()))
+                                .map(each -> each.getValue().room))
+                .toList();
+        if (rooms.contains(Room.ROOM_LOG_WAITS)) {
+            return Room.ROOM_LOG_WAITS;
+        }
+        if (rooms.contains(Room.ROOM_BEING_MADE)) {
+            return Room.ROOM_BEING_MADE;
+        }
+        boolean majorityHasRoom = 2 * Collections.frequency(rooms, Room.ROOM_ENOUGH) > voters.size();
+        return rooms.contains(Room.ROOM_NONE) && !majorityHasRoom ? Room.ROOM_NONE : own;
     }
 
     /** Also true in a term's first moments, when none has spoken yet. */

@@ -5,7 +5,7 @@ import java.util.Arrays;
 
 /**
  * How long this node would keep each write waiting if it led: the usual time of its log's sync. Replicas tell each other, so that a
- * node whose disk has turned slow, or whose code is still cold, leaves the lead to its peers and only votes.
+ * node whose disk has turned slow or is full, or whose code is still cold, leaves the lead to its peers and only votes.
  */
 final class Handicap {
     /** No sound disk usually takes this long, however busy the node. */
@@ -13,6 +13,7 @@ final class Handicap {
 
     private static final int TIMES_SLOWER = 4;
     private static final int WARMING_UP_MILLIS = 10_000;
+    private static final int FULL_DISK_MILLIS = 10 * WARMING_UP_MILLIS;
 
     /** The median of this many counts, so that a few stalls move nothing. */
     private static final int SYNCS = 15;
@@ -40,10 +41,11 @@ final class Handicap {
         next = (next + 1) % SYNCS;
     }
 
-    void onSecond() {
+    /** @param diskFull whether work that can wait would, for as long as this node led */
+    void onSecond(boolean diskFull) {
         long median =
                 Arrays.stream(syncMillis).sorted().skip(SYNCS / 2).findFirst().orElseThrow();
-        usualMillis = Math.max((double) median, usualMillis * LEFT_AFTER_A_SECOND);
+        usualMillis = Math.max(diskFull ? FULL_DISK_MILLIS : (double) median, usualMillis * LEFT_AFTER_A_SECOND);
     }
 
     void setWarmingUp(boolean cold) {

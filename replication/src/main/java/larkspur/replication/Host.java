@@ -18,6 +18,7 @@ final class Host {
     final Pulse pulse = new Pulse();
     final Uptake uptake = new Uptake(pulse);
     final Handicap handicap = new Handicap();
+    final DiskPressure pressure;
     final GroupCommit commit;
     /** Writes, exports and closes databases. Being one thread, it keeps those apart. */
     final Worker rowsWorker;
@@ -41,6 +42,7 @@ final class Host {
         this.machine = machine;
         this.limits = limits;
         this.log = log;
+        this.pressure = new DiskPressure(machine, limits, pulse);
         this.commit = new GroupCommit(machine, log, handicap);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");

@@ -10,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.replication.v1.Membership;
+import larkspur.replication.v1.Room;
 import larkspur.storage.Draft;
 import larkspur.storage.Effect.Kind;
 import larkspur.storage.Key;
@@ -41,6 +42,7 @@ final class LeaderStore implements Store {
     private boolean wantsSeal;
     private boolean wantsConfirmation;
     private boolean held;
+    private Room room = Room.ROOM_ENOUGH;
     private boolean deposed;
 
     LeaderStore(Consensus consensus, Rows rows, Supplier<Worker> readers, boolean coldStart, Runnable requestSeal) {
@@ -134,6 +136,15 @@ final class LeaderStore implements Store {
         return coldStart;
     }
 
+    @Override
+    public boolean isStalled() {
+        return room != Room.ROOM_ENOUGH;
+    }
+
+    void setRoom(Room now) {
+        room = now;
+    }
+
     private void joinTick() {
         requireTerm();
         if (!wantsSeal) {
@@ -148,9 +159,9 @@ final class LeaderStore implements Store {
         }
     }
 
-    /** While too much is in flight, writes go on gathering in the open entry. */
+    /** While too much is in flight, or a log has no room, writes go on gathering in the open entry. */
     private boolean canSeal() {
-        return wantsSeal && !held && waiting.size() < Consensus.MOST_IN_FLIGHT;
+        return wantsSeal && !held && room != Room.ROOM_LOG_WAITS && waiting.size() < Consensus.MOST_IN_FLIGHT;
     }
 
     void seal() {

@@ -29,4 +29,8 @@ public record Machine(
     public Machine with(Network otherNetwork, Disk otherDisk) {
         return new Machine(node, loop, ticker, otherNetwork, random, otherDisk, engine, threads);
     }
+
+    public Machine with(Database.Engine otherEngine) {
+        return new Machine(node, loop, ticker, network, random, disk, otherEngine, threads);
+    }
 }

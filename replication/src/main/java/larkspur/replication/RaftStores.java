@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Membership;
+import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
 import larkspur.storage.Rows;
 import larkspur.storage.SharedLog;
@@ -204,6 +205,9 @@ public final class RaftStores implements Stores {
     }
 
     private void onPulse() {
+        host.pressure.onPulse(replicas.values());
+        host.machine.engine().hurryMerges(host.pressure.stallsWrites());
+        host.log.squeeze(host.pressure.room() == Room.ROOM_NONE);
         // A leader that starts may open further stores.
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
         if (host.pulse.isHeartbeat()) {
@@ -215,7 +219,7 @@ public final class RaftStores implements Stores {
         upkeep.onPulse(replicas.values());
         beginMostUrgentCheckpoint();
         if (host.pulse.isSecond()) {
-            host.handicap.onSecond();
+            host.handicap.onSecond(host.pressure.room() == Room.ROOM_NONE);
             host.log.shrink(this::isStalled);
         }
         finishHandOvers();

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
+import larkspur.replication.v1.Room;
 import larkspur.storage.GroupLog;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,13 @@ final class Reign {
     void serve(LeaderStore newStore, Function<Store, Store.Leader> onLeading) {
         store = newStore;
         newStore.handTo(onLeading);
+    }
+
+    /** Tells the store what room its replicas have, given that on this node's disk. */
+    void noteRoom(Room own) {
+        if (store != null) {
+            store.setRoom(followers.room(own));
+        }
     }
 
     boolean wantsHandOver(boolean leaving) {

@@ -181,6 +181,7 @@ final class Replica {
             message.setCanLead(isReady() && mayStand())
                     .setNotYet(needsTurn() && !host.uptake.hasInvited(this))
                     .setRowsLost(rows.areLost())
+                    .setRoom(host.pressure.room())
                     .setHandicapMillis(host.handicap.millis());
             gate.pass(node, message);
         }
@@ -293,6 +294,7 @@ final class Replica {
         checkpointer.onPulse();
         if (reign != null) {
             reign.onPulse();
+            reign.noteRoom(host.pressure.room());
         }
         if (consensus != null) {
             consensus.onPulse();
@@ -350,6 +352,7 @@ final class Replica {
                     new LeaderStore(
                             consensus, rows, host::nextReader, !gate.hasStayedUp(), () -> host.commit.include(this)),
                     onLeading);
+            reign.noteRoom(host.pressure.room());
         }
     }
 
@@ -553,6 +556,10 @@ final class Replica {
     /** Whether a checkpoint would cover no more of its log than the last one does. */
     boolean isStalled() {
         return !installing && rows.applied().equals(rows.checkpoint());
+    }
+
+    Checkpointer checkpointer() {
+        return checkpointer;
     }
 
     double checkpointUrgency() {

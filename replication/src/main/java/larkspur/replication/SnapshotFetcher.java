@@ -16,6 +16,7 @@ import larkspur.replication.v1.Round;
 import larkspur.replication.v1.SnapshotRequest;
 import larkspur.storage.Checksum;
 import larkspur.storage.Database;
+import larkspur.storage.StoreFolder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,7 +194,7 @@ final class SnapshotFetcher {
                     () -> {
                         try {
                             work.run();
-                            return wantedBytes <= replica.folder().spareBytes()
+                            return wantedBytes <= StoreFolder.spareBytes(disk)
                                     ? then
                                     : () -> waitForRoom("the disk has no room for it");
                         } catch (StorageFailure failure) {

@@ -244,6 +244,6 @@ final class SnapshotSender {
             return expired;
         });
         // A snapshot is of no use unless the log still goes on from it when it has arrived.
-        host.log.stretch(!exports.isEmpty());
+        host.log.stretch(!exports.isEmpty() && !host.pressure.stallsWrites());
     }
 }

@@ -63,6 +63,9 @@ public interface Store {
     /** The size of the writes that have not committed, for back-pressure. */
     long uncommittedBytes();
 
+    /** Whether the replicas' disks have no room just now for writes that can wait. Others are still taken. */
+    boolean isStalled();
+
     /** Whoever works on a store while this node leads it. */
     interface Leader {
         /** Called just before a tick's entry is sealed. What it writes joins that entry. */

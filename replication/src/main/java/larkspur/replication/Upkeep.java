@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
 import larkspur.storage.Database;
 import larkspur.storage.Rows;
@@ -32,7 +33,8 @@ final class Upkeep {
     }
 
     void onPulse(Collection<Replica> replicas) {
-        if (host.pulse.now() % RETRY_PULSES == 0) {
+        if (host.pulse.now() % RETRY_PULSES == 0
+                || (host.pressure.room() == Room.ROOM_BEING_MADE && host.pulse.isSecond())) {
             replicas.stream()
                     .map(Replica::rows)
                     .filter(Objects::nonNull)

@@ -52,6 +52,9 @@ public interface Service {
         return false;
     }
 
+    /** The part of {@link #upkeep} that deletes rows. It goes on while the rest waits for room on the disks. */
+    default void prune(Transactions store) {}
+
     /**
      * Does a bounded amount of background work, several times a second. Whatever may throw belongs inside a piece.
      *

@@ -131,6 +131,9 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
         outbox.upkeep();
         boolean busy = false;
+        if (store.backpressure().isFlowing()) {
+            store.service().prune(store::attemptPiece);
+        }
         if (store.backpressure().hasRoom()) {
             busy = store.service().upkeep(store::attemptPiece);
             busy |= inbox.retryFailed();

@@ -272,9 +272,9 @@ final class Fleet {
     }
 
     private Machine planted(Machine machine) {
-        return machine.with(
+        return plant.machine(machine.with(
                 haltingIfGone(machine.node(), plant.network(machine.node(), machine.network(), machine.loop())),
-                plant.disk(machine.disk(), machine.loop()));
+                plant.disk(machine.disk(), machine.loop())));
     }
 
     private void boot(SimulatedProcess process, Stores stores) {

@@ -5,6 +5,7 @@ import larkspur.feed.Feed;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.replication.Machine;
 import larkspur.replication.Store;
 import larkspur.transport.HttpClient;
 
@@ -14,6 +15,10 @@ interface Plant {
 
     default Disk disk(Disk disk, Loop loop) {
         return disk;
+    }
+
+    default Machine machine(Machine machine) {
+        return machine;
     }
 
     /** Called for the stores, and again for the rest of the node. */

@@ -64,6 +64,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean isStalled() {
+        return inner.isStalled();
+    }
+
+    @Override
     public boolean isColdStart() {
         return inner.isColdStart();
     }

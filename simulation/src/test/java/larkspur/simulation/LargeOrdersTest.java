@@ -58,7 +58,7 @@ class LargeOrdersTest {
     }
 
     /** Some callers hang up early, and an order that is still waiting for room is then dropped. */
-    private static void placeUntilAnswered(World world, Exchange.Builder order) {
+    static void placeUntilAnswered(World world, Exchange.Builder order) {
         world.clients.shop(order, answer -> {
             if (answer.getHttpStatus() == 0) {
                 placeUntilAnswered(world, order);

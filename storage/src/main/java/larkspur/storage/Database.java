@@ -23,7 +23,7 @@ public interface Database extends AutoCloseable {
 
     /**
      * Applies the effects, which are deleted ranges and then rows in order, and moves the checkpoint. All of it is durable on
-     * return. A crash keeps all or none. The values are only lent.
+     * return. A crash keeps all or none, and {@link DiskFull} none. The values are only lent.
      */
     void write(Stream<Effect> effects, Position checkpoint);
 
@@ -54,5 +54,13 @@ public interface Database extends AutoCloseable {
 
         /** The checkpoint of a database that may be damaged, or the start if even that can't be read. */
         Position lastCheckpoint(String folder);
+
+        /** The most room that any merge still needs which would free room, is due, and fits. It does not block. */
+        default long bytesForMerges(long spareBytes) {
+            return 0;
+        }
+
+        /** While writes wait for merges, those don't rest. */
+        default void hurryMerges(boolean hurry) {}
     }
 }

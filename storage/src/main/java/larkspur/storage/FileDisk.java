@@ -29,7 +29,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** The JDK keeps a native buffer for each thread, as large as the largest read that it has made. */
     private static final int LARGEST_READ_BYTES = 1 << 20;
 
-    /** Kept for the log and checkpoints, whose failure stops the node. A small disk keeps a sixteenth. */
+    /** Kept for checkpoints, and for the log, whose failure stops the node. A small disk keeps a sixteenth. */
     private static final long LAST_RESORT_BYTES = 256 << 20;
 
     private final Path root;
@@ -105,7 +105,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public long spareBytes(String folder) {
         java.io.File place = root.resolve(folder).toFile();
-        return place.getUsableSpace() - Math.min(LAST_RESORT_BYTES, place.getTotalSpace() / 16);
+        java.io.File disk = place.exists() ? place : root.toFile();
+        return disk.getUsableSpace() - lastResortBytes(disk);
+    }
+
+    private static long lastResortBytes(java.io.File place) {
+        return Math.min(LAST_RESORT_BYTES, place.getTotalSpace() / 16);
     }
 
     @Override
@@ -123,7 +128,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static OpenFile openFile(Path path) {
         makeFolder(path.getParent());
         boolean existed = Files.exists(path);
-        FileChannel channel = attempt("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
+        FileChannel channel = grow("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
         if (!existed) {
             syncName(path);
         }
@@ -168,6 +173,17 @@ public final class FileDisk implements Disk, AutoCloseable {
             return call.run();
         } catch (IOException e) {
             throw new StorageFailure("Could not " + verb + " " + path, e);
+        }
+    }
+
+    /** The same for a call that takes room. The error's text depends on the locale, so the disk is asked whether it is full. */
+    private static <T> T grow(String verb, Path path, Call<T> call) {
+        try {
+            return attempt(verb, path, call);
+        } catch (StorageFailure failure) {
+            java.io.File folder = path.resolveSibling(".").toFile();
+            boolean full = folder.getUsableSpace() < lastResortBytes(folder) / 2;
+            throw full ? new DiskFull(String.valueOf(failure.getMessage())) : failure;
         }
     }
 
@@ -240,7 +256,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void write(long offset, ByteBuffer bytes) {
-            attempt("write", path, () -> {
+            grow("write", path, () -> {
                 for (long at = offset; bytes.hasRemaining(); ) {
                     at += channel.write(bytes, at);
                 }

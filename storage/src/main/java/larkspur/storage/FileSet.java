@@ -80,7 +80,7 @@ final class FileSet implements AutoCloseable {
     }
 
     synchronized void add(SortedFile newest, Position checkpoint) {
-        commit(Stream.concat(Stream.of(newest), files.stream()).toList(), checkpoint);
+        commitWith(newest, Stream.concat(Stream.of(newest), files.stream()).toList(), checkpoint);
     }
 
     /** Puts one file in the place of some adjacent ones, and deletes those. */
@@ -89,7 +89,7 @@ final class FileSet implements AutoCloseable {
             List<SortedFile> next = new ArrayList<>(files);
             next.set(next.indexOf(inputs.getFirst()), merged);
             next.removeAll(inputs);
-            commit(List.copyOf(next), checkpoint());
+            commitWith(merged, List.copyOf(next), checkpoint());
         }
         awaitEarlierReaders();
         for (SortedFile input : inputs) {
@@ -103,6 +103,17 @@ final class FileSet implements AutoCloseable {
     private void awaitEarlierReaders() {
         use.writeLock().lock();
         use.writeLock().unlock();
+    }
+
+    /** If the manifest has no room, the set stays as it was and the new file is deleted. */
+    private void commitWith(SortedFile added, List<SortedFile> next, Position checkpoint) {
+        try {
+            commit(next, checkpoint);
+        } catch (DiskFull full) {
+            added.close();
+            disk.delete(folder + "/" + added.name);
+            throw full;
+        }
     }
 
     private void commit(List<SortedFile> next, Position checkpoint) {

@@ -20,6 +20,9 @@ final class MergePolicy {
     /** Orders are refused until there is room, so a far dearer merge is worth it. */
     private static final int FOR_A_DEAD_BYTE_WHEN_SHORT = 32;
 
+    /** However large the stores are, their dead bytes together must not use up the reserve before any merge is due. */
+    private static final long ENOUGH_BYTES_WHEN_SHORT = 16 << 20;
+
     private static final int FEWEST_DEAD_ROWS = 256;
     private static final int FEWEST_DEAD_BYTES = 256 << 10;
 
@@ -27,16 +30,28 @@ final class MergePolicy {
 
     /** How many of all a store's files to merge now, from the newest, which is mostly none. The result must fit in the room. */
     static int due(List<SortedFile> files, long roomBytes, boolean shortOfDisk) {
+        return isWasteful(files, shortOfDisk) && liveBytes(files) < roomBytes
+                ? files.size()
+                : dueBySize(files, roomBytes);
+    }
+
+    /** Whether enough of a store is dead to merge all of it. */
+    static boolean isWasteful(List<SortedFile> files, boolean shortOfDisk) {
         long rows = sum(files, file -> file.rows);
         long deadRows = sum(files, file -> file.replacingRows + file.hiddenRows);
         long bytes = sum(files, file -> file.sizeBytes);
         long deadBytes = sum(files, file -> file.deadBytes);
         // Dead rows slow scans down, and dead bytes fill the disk. Only a merge that reaches the oldest file drops
         // them.
-        long enoughBytes = bytes / (shortOfDisk ? FOR_A_DEAD_BYTE_WHEN_SHORT : FOR_A_DEAD_ONE);
-        boolean wasteful = deadRows >= Math.max(FEWEST_DEAD_ROWS, rows / FOR_A_DEAD_ONE)
+        long enoughBytes = shortOfDisk
+                ? Math.min(ENOUGH_BYTES_WHEN_SHORT, bytes / FOR_A_DEAD_BYTE_WHEN_SHORT)
+                : bytes / FOR_A_DEAD_ONE;
+        return deadRows >= Math.max(FEWEST_DEAD_ROWS, rows / FOR_A_DEAD_ONE)
                 || deadBytes >= Math.max(FEWEST_DEAD_BYTES, enoughBytes);
-        return wasteful && Math.max(0, bytes - deadBytes) < roomBytes ? files.size() : dueBySize(files, roomBytes);
+    }
+
+    static long liveBytes(List<SortedFile> files) {
+        return Math.max(0, sum(files, file -> file.sizeBytes - file.deadBytes));
     }
 
     /** The same for any run of files, only to have fewer of them. */

@@ -98,6 +98,16 @@ final class Merger {
         return usual.writtenBytes + relief.writtenBytes;
     }
 
+    /** What a merge of the whole store has yet to write, if one is due and fits. Otherwise zero. */
+    long bytesForMerge(long spareBytes, boolean shortOfDisk) {
+        List<SortedFile> all = files.files();
+        if (failure != null || !MergePolicy.isWasteful(all, shortOfDisk)) {
+            return 0;
+        }
+        long bytes = Math.max(1, MergePolicy.liveBytes(all) - usual.writtenBytes);
+        return bytes < spareBytes ? bytes : 0;
+    }
+
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
         boolean shortOfDisk = merges.shortOfDisk.getAsBoolean();
@@ -165,6 +175,8 @@ final class Merger {
             } catch (Corruption damage) {
                 failure = damage;
                 onDamage.run();
+            } catch (DiskFull full) {
+                warnOnce(String.valueOf(full.getMessage()));
             } catch (StorageFailure found) {
                 failure = found;
             } catch (RuntimeException bug) {
@@ -206,7 +218,7 @@ final class Merger {
                         writer.add(rows.row());
                     }
                     requireLeaveToGoOn(writer.sizeBytes());
-                    if (files.files().size() < FILES_FOR_HASTE) {
+                    if (files.files().size() < FILES_FOR_HASTE && !merges.areAwaited()) {
                         pace.step();
                     }
                 }

@@ -11,6 +11,7 @@ public final class Merges {
     final Executor reliefThread;
     final BooleanSupplier shortOfDisk;
     final Set<Merger> mergers = ConcurrentHashMap.newKeySet();
+    private volatile boolean awaited;
 
     /**
      * Each executor must run its tasks one after another.
@@ -22,6 +23,23 @@ public final class Merges {
         this.usualThread = usualThread;
         this.reliefThread = reliefThread;
         this.shortOfDisk = shortOfDisk;
+    }
+
+    /** See {@link Database.Engine#bytesForMerges}. */
+    long bytesForMerges(long spareBytes) {
+        boolean isShort = shortOfDisk.getAsBoolean();
+        return mergers.stream()
+                .mapToLong(merger -> merger.bytesForMerge(spareBytes, isShort))
+                .max()
+                .orElse(0);
+    }
+
+    void setAwaited(boolean now) {
+        awaited = now;
+    }
+
+    boolean areAwaited() {
+        return awaited;
     }
 
     /**

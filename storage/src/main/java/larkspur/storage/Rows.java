@@ -17,7 +17,9 @@ public final class Rows {
     public enum Stage {
         IDLE,
         FROZEN,
-        WRITING
+        WRITING,
+        /** The disk was full, and the write must be tried again. */
+        PUT_OFF
     }
 
     private final Database database;
@@ -71,6 +73,11 @@ public final class Rows {
         return draft == null ? recent.heapBytes() + batch.sizeBytes() : draft.committedRecentBytes();
     }
 
+    /** The heap taken by what the checkpoint that is under way will write. */
+    public long frozenBytes() {
+        return frozen.heapBytes();
+    }
+
     /** Applies a committed entry that no draft made. */
     public void apply(ByteString effects, Position entry) {
         apply(effects, entry, 0);
@@ -100,17 +107,28 @@ public final class Rows {
         });
     }
 
-    /** Stores what was frozen, and runs the task once that is durable. */
+    /** Stores what was frozen, and runs the task once that is durable. On a full disk it is {@link Stage#PUT_OFF put off}. */
     public void write(Worker worker, Runnable done) {
-        withCommittedRows(() -> advance(Stage.FROZEN, Stage.WRITING));
+        withCommittedRows(() -> advance(stage == Stage.PUT_OFF ? stage : Stage.FROZEN, Stage.WRITING));
         Layer layer = frozen;
         Position position = frozenAt;
-        worker.run(() -> database.write(layer.effects(), position), () -> {
-            advance(Stage.WRITING, Stage.IDLE);
-            frozen.clear();
-            checkpoint = position;
-            done.run();
+        worker.call(() -> tryToWrite(layer, position), written -> {
+            advance(Stage.WRITING, written ? Stage.IDLE : Stage.PUT_OFF);
+            if (written) {
+                frozen.clear();
+                checkpoint = position;
+                done.run();
+            }
         });
+    }
+
+    private boolean tryToWrite(Layer layer, Position position) {
+        try {
+            database.write(layer.effects(), position);
+            return true;
+        } catch (DiskFull _) {
+            return false;
+        }
     }
 
     /** Runs the action while the layers hold every committed effect, and no other. */

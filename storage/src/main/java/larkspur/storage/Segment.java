@@ -54,12 +54,15 @@ final class Segment {
     static Segment allocate(Disk disk, long number, int sizeBytes, Runnable betweenPieces) {
         boolean ready = SpareSegments.take(disk, number);
         Segment segment = new Segment(disk, number);
-        if (!ready) {
-            fillWithZeros(segment.file, sizeBytes, () -> {
+        try {
+            fillWithZeros(segment.file, ready ? 0 : sizeBytes, () -> {
                 // In small pieces, so that the loop's own sync never queues behind much.
                 segment.file.sync();
                 betweenPieces.run();
             });
+        } catch (DiskFull full) {
+            segment.close();
+            throw full;
         }
         return segment;
     }

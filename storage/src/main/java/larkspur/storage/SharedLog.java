@@ -25,6 +25,7 @@ public final class SharedLog implements AutoCloseable {
     /** A group's entries are carried forward in one frame, which must fit in the heap. */
     private static final long MOST_CARRIED_BYTES = 64 << 20;
 
+    private static final int FEWEST_SEGMENTS = 3;
     private static final int FIRST_FRAME_BYTES = 1 << 16;
 
     private final Disk disk;
@@ -38,7 +39,12 @@ public final class SharedLog implements AutoCloseable {
     private final @Nullable Corruption damage;
     private @Nullable Segment spare;
     private boolean preparingSpare;
+
+    /** The disk had no room for one. Until the next {@link #shrink} none is tried. */
+    private boolean sparePutOff;
+
     private boolean stretched;
+    private boolean squeezed;
 
     /** Recovers the log, or starts one. It cuts off a torn last frame, and keeps what it can of a log that has {@link #damage}. */
     public SharedLog(Disk disk, Worker worker, int segmentBytes, int keptSegments) {
@@ -114,7 +120,7 @@ public final class SharedLog implements AutoCloseable {
         writeFrame();
         unsynced.forEach(GroupLog::synced);
         unsynced.clear();
-        if (spare == null && !preparingSpare && current.end() >= segmentBytes / 2) {
+        if (spare == null && !preparingSpare && !sparePutOff && current.end() >= segmentBytes / 2) {
             prepareSpare(current.number() + 1);
         }
         // With no spare yet the file just grows, which is slower but stalls nothing.
@@ -141,6 +147,7 @@ public final class SharedLog implements AutoCloseable {
      *     then written again at the log's end, or they would keep every later segment
      */
     public void shrink(Predicate<String> isStalled) {
+        sparePutOff = false;
         if (segments.size() <= wantedSegments()) {
             return;
         }
@@ -206,16 +213,30 @@ public final class SharedLog implements AutoCloseable {
         stretched = stretch;
     }
 
+    /** While squeezed it keeps nothing for peers that are behind, since the rows need the room. */
+    public void squeeze(boolean squeeze) {
+        squeezed = squeeze;
+    }
+
+    /** See {@link Disk#spareBytes}. */
+    public static long spareBytes(Disk disk) {
+        return disk.spareBytes(Segment.FOLDER);
+    }
+
     private void prepareSpare(long number) {
         preparingSpare = true;
         List<Segment> obsolete = takeCovered(wantedSegments() - 1);
         worker.call(() -> recycle(obsolete, number), segment -> {
-            spare = segment;
+            spare = segment.orElse(null);
+            sparePutOff = segment.isEmpty();
             preparingSpare = false;
         });
     }
 
     private int wantedSegments() {
+        if (squeezed) {
+            return FEWEST_SEGMENTS;
+        }
         return stretched ? 2 * keptSegments : keptSegments;
     }
 
@@ -234,15 +255,24 @@ public final class SharedLog implements AutoCloseable {
         return groups.values().stream().allMatch(group -> group.oldestSegmentNeeded() > segment.number());
     }
 
-    private Segment recycle(List<Segment> obsolete, long number) {
+    private Optional<Segment> allocate(long number) {
+        try {
+            return Optional.of(Segment.allocate(disk, number, segmentBytes, new Pace()::stride));
+        } catch (DiskFull _) {
+            disk.delete(Segment.path(number));
+            return Optional.empty();
+        }
+    }
+
+    private Optional<Segment> recycle(List<Segment> obsolete, long number) {
         if (obsolete.isEmpty()) {
-            return Segment.allocate(disk, number, segmentBytes, new Pace()::stride);
+            return allocate(number);
         }
         Segment reused = obsolete.removeLast();
         delete(obsolete);
         reused.close();
         disk.rename(Segment.path(reused.number()), Segment.path(number));
-        return new Segment(disk, number);
+        return Optional.of(new Segment(disk, number));
     }
 
     /** Goes from the oldest on, so that a crash leaves no gap. */

@@ -53,6 +53,16 @@ public final class SortedEngine implements Database.Engine {
     }
 
     @Override
+    public long bytesForMerges(long spareBytes) {
+        return merges.bytesForMerges(spareBytes);
+    }
+
+    @Override
+    public void hurryMerges(boolean hurry) {
+        merges.setAwaited(hurry);
+    }
+
+    @Override
     public Position lastCheckpoint(String folder) {
         return Manifest.lastCheckpoint(disk, folder);
     }

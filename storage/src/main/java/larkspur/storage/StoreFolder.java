@@ -122,8 +122,8 @@ public final class StoreFolder {
         disk.delete(root);
     }
 
-    /** How much a snapshot may add to this disk. */
-    public long spareBytes() {
+    /** See {@link Disk#spareBytes}. */
+    public static long spareBytes(Disk disk) {
         return disk.spareBytes(STORES);
     }
 

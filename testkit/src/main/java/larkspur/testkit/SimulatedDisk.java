@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
 import larkspur.storage.Corruption;
+import larkspur.storage.DiskFull;
 import org.jspecify.annotations.Nullable;
 
 /** A disk in memory that keeps only what {@link Disk} promises. It outlives the processes that use it. */
@@ -96,7 +97,7 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public long spareBytes(String folder) {
-        return capacityBytes - capacityBytes / 10 - usedBytes();
+        return capacityBytes == Long.MAX_VALUE ? capacityBytes : capacityBytes - capacityBytes / 10 - usedBytes();
     }
 
     /** Reads of that byte fail, until it is written again. */
@@ -220,7 +221,7 @@ public final class SimulatedDisk implements Disk {
             ByteString bytes = ByteString.copyFrom(buffer);
             long end = offset + bytes.size();
             if (capacityBytes < Long.MAX_VALUE && end > size() && usedBytes() + end - size() > capacityBytes) {
-                throw new StorageFailure("No space left on the disk");
+                throw new DiskFull("No space left on the disk");
             }
             unreadableAt = unreadableAt >= offset && unreadableAt < end ? -1 : unreadableAt;
             cached = grown(cached, (int) end);

@@ -1,6 +1,7 @@
 package larkspur.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.storage.Database;
+import larkspur.storage.DiskFull;
 import larkspur.storage.Effect;
 import larkspur.storage.Key;
 import larkspur.storage.Merges;
@@ -125,6 +127,27 @@ class MergesTest {
             delete(database, 0, large);
             assertThat(disk.usedBytes()).isLessThan(1000 * KIB);
             assertRowsFrom(database, large);
+        }
+    }
+
+    /** One size fails in the file of rows, and the other only in the manifest. */
+    @ParameterizedTest
+    @ValueSource(ints = {KIB, 1})
+    void aCheckpointThatFindsTheDiskFullLeavesNothingAndCanBeRepeated(int bytesShort) {
+        try (Database database = open(disk)) {
+            long before = disk.usedBytes();
+            insert(database, 100, KIB);
+            long neededBytes = disk.usedBytes() - before;
+            long used = disk.usedBytes();
+            disk.setCapacity(used + neededBytes - bytesShort);
+            assertThatThrownBy(() -> insert(database, 100, KIB)).isInstanceOf(DiskFull.class);
+            assertThat(files()).isEqualTo(1);
+            written -= 100;
+            disk.setCapacity(Long.MAX_VALUE);
+            insert(database, 100, KIB);
+        }
+        try (Database reopened = open(disk)) {
+            assertRowsFrom(reopened, 0);
         }
     }
 

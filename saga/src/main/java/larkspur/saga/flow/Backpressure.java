@@ -37,8 +37,13 @@ public final class Backpressure {
         this.groupsLed = groupsLed;
     }
 
-    /** Whether work that could as well be done later may be done now. */
+    /** Whether work that could as well be done later may be done now. It also waits while the disks have no room for it. */
     public boolean hasRoom() {
+        return isFlowing() && !store.isStalled();
+    }
+
+    /** Whether work that must be done in any case, or that frees room on the disks, may be done now. */
+    public boolean isFlowing() {
         return waiting.isEmpty() && isUnderLimit();
     }
 
@@ -49,7 +54,7 @@ public final class Backpressure {
 
     /** Runs the task now, or after enough has committed. It is dropped if the term ends first. */
     public void whenRoom(Runnable task) {
-        if (hasRoom()) {
+        if (isFlowing()) {
             task.run();
             return;
         }

@@ -151,7 +151,7 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
-    public boolean upkeep(Transactions store) {
+    public void prune(Transactions store) {
         store.attempt(tx -> {
             KeyEpochs.expire(tx, keyWindow);
             return true;
@@ -161,6 +161,10 @@ public final class Intake implements Answerer<Request, Reply> {
             loans.shortage(tx).ifPresent(onShortage);
             return true;
         });
+    }
+
+    @Override
+    public boolean upkeep(Transactions store) {
         store.attempt(tx -> {
             Reconciler.sweep(tx);
             return true;

@@ -1,0 +1,104 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import larkspur.load.v1.Exchange;
+import larkspur.replication.Limits;
+import larkspur.replication.Machine;
+import larkspur.simulators.Provider;
+import larkspur.storage.Merges;
+import larkspur.storage.SortedEngine;
+import larkspur.testkit.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+
+/** A backlog of large orders on disks that have less room than finishing it writes, with the real engine's files and merges. */
+class FullDiskTest {
+    private static final int ORDERS = 400;
+    private static final int MIB = 1 << 20;
+    private static final List<Integer> NODES = List.of(0, 1, 2);
+
+    /** As a small disk has them: a short log, and all the usual memory. */
+    private static final Limits LIMITS = new Limits(512 << 10, 8, 128 << 20, Duration.ofSeconds(60), 64 << 10, 8 << 20);
+
+    private static final Plant REAL_ENGINE = new Plant() {
+        @Override
+        public Machine machine(Machine machine) {
+            Executor thread = machine.threads().apply("merges");
+            return machine.with(new SortedEngine(machine.disk(), new Merges(thread, thread, () -> true)));
+        }
+    };
+
+    private static void withBacklog(Consumer<Shop> script) {
+        Plan plan = Plan.scripted(
+                List.of("", "", ""), 6, 10_000, Duration.ofMinutes(15), Duration.ofSeconds(10), LIMITS, ORDERS);
+        Random random = new Random(1);
+        Shop.run(plan, REAL_ENGINE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
+            for (String customer : shop.world.shoppers.customers()) {
+                LargeOrdersTest.placeUntilAnswered(shop.world, large(shop.world.shoppers.newOrder(customer), random));
+                shop.world.simulation.runFor(Duration.ofMillis(50));
+            }
+            shop.idle(65);
+            script.accept(shop);
+            shop.awaitRest();
+            assertThat(shop.backlog("settled")).isEqualTo(ORDERS);
+            NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+        });
+    }
+
+    /** Its lines are random, since the files are compressed. */
+    private static Exchange.Builder large(Exchange.Builder order, Random random) {
+        var contents = order.getPlaceBuilder().getContentsBuilder();
+        while (contents.getLinesCount() < 100) {
+            contents.addLines(contents.getLines(0).toBuilder().setSku(new BigInteger(1200, random).toString(32)));
+        }
+        return order;
+    }
+
+    private static SimulatedDisk disk(Shop shop, int node) {
+        return shop.world.fleet.cluster().disk(node);
+    }
+
+    private static void leaveFree(Shop shop, int node, long bytes) {
+        disk(shop, node).setCapacity(disk(shop, node).usedBytes() + bytes);
+    }
+
+    @Test
+    void theBacklogFinishesInTheRoomThatIsLeftWhenOrdersAreRefused() {
+        withBacklog(shop -> {
+            NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() * 2 / 5));
+            shop.heal();
+        });
+    }
+
+    @Test
+    void withNoRoomAtAllOrdersWaitAndNodesStillStartAndAnswer() {
+        withBacklog(shop -> {
+            NODES.forEach(node -> leaveFree(shop, node, MIB));
+            shop.heal();
+            shop.idle(30);
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            assertThat(shop.backlog("moving")).isPositive();
+            NODES.forEach(node -> leaveFree(shop, node, 100 * MIB));
+        });
+    }
+
+    @Test
+    void oneNodeWithoutRoomHandsItsShardsToTheOthers() {
+        withBacklog(shop -> {
+            leaveFree(shop, 0, MIB);
+            shop.idle(10);
+            assertThat(shop.world.fleet.cluster().stores(0).status())
+                    .noneMatch(replica -> replica.leadership().node() == 0);
+            leaveFree(shop, 0, 100 * MIB);
+            shop.heal();
+        });
+    }
+}
