@@ -63,10 +63,15 @@ public final class RaftStores implements Stores {
                 machine.disk(), Host.worker(machine, "log"), limits.segmentBytes(), limits.keptSegments());
         host = new Host(machine, limits, log);
         unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
-        if (log.isBlank() && unopened.isEmpty()) {
-            log.begin();
+        if (log.isBlank() && !unopened.isEmpty()) {
+            log.close();
+            // Its rows would pass for all that it had. If its peers' logs are away too, the latest orders would be
+            // lost.
+            throw new Corruption(
+                    "The log is missing or empty, though stores/ is not. Nothing has been deleted."
+                            + " Mount the log's disk, or put its files back. If they are lost and the peers are ready, use an empty folder");
         }
-        logDamage = log.isBlank() ? Optional.of(new Corruption("The log is missing or empty")) : log.damage();
+        logDamage = log.damage();
         logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));
         unopened.addAll(log.groupsWithEntries());
         StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
@@ -97,6 +102,12 @@ public final class RaftStores implements Stores {
             if (logDamage.isPresent()) {
                 throw logDamage.get().withoutOtherCopy();
             }
+            if (group.assignment().started() && host.log.group(group.name()).lastIndex() == 0) {
+                throw new Corruption(group.name() + " has held data, but its log is missing").withoutOtherCopy();
+            }
+        }
+        if (host.log.isBlank()) {
+            host.log.begin();
         }
         Replica replica = new Replica(host, group, fetcher, onLeading);
         replicas.put(group.id(), replica);

@@ -147,7 +147,9 @@ final class Replica {
     }
 
     void tryOpenGate() {
-        if (!host.gatesHeld && gate.tryOpen()) {
+        // A sole voter asks nobody for a vote, so its floor would not keep it from beginning again empty.
+        boolean lostAlone = !group.hasPeers() && group.assignment().started() && log.lastIndex() == 0;
+        if (!host.gatesHeld && !lostAlone && gate.tryOpen()) {
             startConsensus();
         }
     }

@@ -159,6 +159,40 @@ class DamagedCopiesTest {
     }
 
     @Test
+    void nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints() {
+        office.nodes.forEach(office.cluster::kill);
+        for (int node : office.nodes) {
+            SimulatedDisk disk = office.cluster.disk(node);
+            SimulatedDisk backup = disk.backUp();
+            disk.delete("log");
+            for (int start = 0; start < 2; start++) {
+                assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("The log is missing");
+                office.cluster.kill(node);
+            }
+            disk.overlay(backup);
+        }
+        office.nodes.forEach(office.cluster::start);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts() {
+        Office lone = running(1);
+        lone.cluster.kill(0);
+        lone.started = true;
+        SimulatedDisk disk = lone.cluster.disk(0);
+        SimulatedDisk backup = disk.backUp();
+        disk.wipe();
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> lone.cluster.start(0)).hasMessageContaining("has held data");
+            lone.cluster.kill(0);
+        }
+        disk.overlay(backup);
+        lone.cluster.start(0);
+        lone.checkEveryReplica();
+    }
+
+    @Test
     void aLoneReplicaBeginsOnAFreshMountForItsStores() {
         Office lone = new Office(1, 1, Office.TINY);
         lone.cluster.kill(0);

@@ -29,6 +29,9 @@ final class Office {
     final List<History> histories = List.of(new History(), new History());
     final List<Shift> shifts = new ArrayList<>();
 
+    /** Whether the map that nodes start with says that the stores have held data. */
+    boolean started;
+
     Office(long seed, int size, Limits limits) {
         this(seed, size, limits, UnaryOperator.identity());
     }
@@ -45,7 +48,9 @@ final class Office {
             int number = shard;
             // The second store is quiet, so that its few entries lie in old segments.
             Duration pace = Duration.ofMillis(number == 0 ? 4 : 150);
-            stores.place(new GroupId("test", number), Assignment.founding(nodes), store -> {
+            Assignment assignment =
+                    new Assignment(nodes, 0, Assignment.founding(nodes).recorded(), false, started);
+            stores.place(new GroupId("test", number), assignment, store -> {
                 Clerk clerk = new Clerk(store, process.loop(), simulation.newRandom(), histories.get(number), pace);
                 shifts.add(new Shift(process.node(), number, process, clerk));
                 return clerk;
