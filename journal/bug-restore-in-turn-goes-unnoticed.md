@@ -1,12 +1,18 @@
 # A restore of one node after another can go unnoticed
 
-**Found by** an independent model tester of the fixes to storage. It is open, for lack of time.
+**Found by** an independent model tester of the fixes to storage.
 
 **How it showed.** Node 2 was restored, caught up, and was then cut off. A stuck order was replayed and charged. The other two nodes were restored, and the links healed. Nothing was looked up, and the order was cancelled with its capture standing.
-The runbook says to stop every node first.
 
-**Cause, as read.** A replica that has once stayed up vouches for its group for as long as it runs, though it may be behind and both peers may have restarted.
+**Cause.** One replica that had stayed up vouched for its whole group, though the other two can commit without it. A leader that had been frozen even went on in its old term, to which its restored peers had gone back.
 
-**Idea.** Stop vouching once every other voter has begun a new life since this replica last heard a leader.
+**Fix.** A replica that starts trusts the log only if every majority has a voter that stayed up, which for three is both peers. Otherwise its votes say so, and whoever they elect starts cold. If a peer did stay up, the replica also opens
+its gate one term later, which deposes that peer. A node that is gone vouches for nothing.
 
-**Test.** `ColdStartTest.norDoesOneThatWasCutOffBeforeItsPeersWereRestored` is expected to fail.
+**Wrong guess.** Let the replica that stayed up withdraw once both peers have begun new lives. It may hear from only one of them, and after a freeze it reads a dead leader's heartbeats out of order. The starter hears from both.
+
+**Tests.** `ColdStartTest.norDoesOneThatWasCutOffBeforeItsPeersWereRestored` and `aLeaderThatSleptThroughItsPeersRestoreStartsCold` failed before. `aRollingRestartIsNoColdStart` guards the cost.
+
+On real processes, with the leader or a follower frozen through the restore, a charged order stayed `stuck` and `uncharged` before. It now ends `confirmed`.
+
+**Cost.** A restart of two of a shard's nodes at once is now a cold start too: open orders are looked up, and read `charge: unknown` until then. Votes have a new field.

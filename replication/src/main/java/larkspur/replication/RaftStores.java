@@ -67,9 +67,9 @@ public final class RaftStores implements Stores {
             log.close();
             // Its rows would pass for all that it had. If its peers' logs are away too, the latest orders would be
             // lost.
-            throw new Corruption(
-                    "The log is missing or empty, though stores/ is not. Nothing has been deleted."
-                            + " Mount the log's disk, or put its files back. If they are lost and the peers are ready, use an empty folder");
+            throw new Corruption("The log is missing or empty, though stores/ is not. Nothing has been deleted."
+                    + " Mount the log's disk, or put its files back. If they are lost, use an empty folder once the peers are ready,"
+                    + " or a backup if no peer has a copy");
         }
         logDamage = log.damage();
         logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));

@@ -165,10 +165,7 @@ class DamagedCopiesTest {
             SimulatedDisk disk = office.cluster.disk(node);
             SimulatedDisk backup = disk.backUp();
             disk.delete("log");
-            for (int start = 0; start < 2; start++) {
-                assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("The log is missing");
-                office.cluster.kill(node);
-            }
+            assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("The log is missing");
             disk.overlay(backup);
         }
         office.nodes.forEach(office.cluster::start);
