@@ -15,6 +15,7 @@ import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.RaftStores;
 import larkspur.replication.Stores;
+import larkspur.storage.Corruption;
 
 /**
  * Nodes that run the real {@link Stores} on simulated disks.
@@ -103,7 +104,13 @@ public final class SimulatedCluster {
                 disk,
                 new MemoryEngine(disk),
                 _ -> backgroundThread(process.loop(), simulation.newRandom()));
-        Stores stores = new RaftStores(wrap.apply(machine), limits);
+        Stores stores;
+        try {
+            stores = new RaftStores(wrap.apply(machine), limits);
+        } catch (Corruption refusal) {
+            process.kill();
+            throw refusal;
+        }
         running.put(node, new Running(process, stores));
         boot.accept(process, stores);
     }
