@@ -10,9 +10,12 @@
 
 **Test.** `FeedTest.oneNodeWithoutTheOptionOrWithOffKeepsItsShardsEventsAndSaysSo`.
 
-**Cost.** The feed can't be turned off in a shard while one of its nodes is down.
+A model that read the change saw that a node which a full disk keeps down then prevents the very cure. So at `storage_full` a majority is enough, if no running node names brokers
+(`FeedTest.offFreesAFullDiskWhileANodeIsDown`).
 
-## After a restore an `ordersequence` can name another event: open
+**Cost.** With room on the disks, the feed can't be turned off in a shard while one of its nodes is down.
+
+## After a restore an `ordersequence` could name another event: fixed
 
 An order that stuck after the copy had `order.stuck` as its second event. After the restore it was authorized, which became its second event too, and a consumer skipped that.
 
@@ -20,9 +23,17 @@ An order that stuck after the copy had `order.stuck` as its second event. After 
 |---|---|
 | Let the numbers jump after a cold start, as versions do | A restart looks like a restore, so every restart of all nodes would leave gaps, which the manual rules out. And a restored order that ends as it did before would tell `payment.captured` twice, where today the repeat is skipped |
 | Have consumers go by `data.version` | The same second telling |
-| Read the topic's end after a cold start, and go on from each order's last number | It would be right. It needs the right to read the topic, a consumer in the node, and the feed to wait for Kafka. Not tried |
+| Give each kind of event a fixed number, with room between | Every order's numbers would have gaps, in plain use |
 
-`FeedTest.aConsumerHearsWhatBecomesOfAnOrderAfterARestore` is expected to fail.
+**Cause.** Only the topic knows what was told in the time that a restore forgets, and nothing asked it.
+
+**Fix.** A shard commits the topic's offsets with each acknowledgement (`Bookmark`). After a cold start its leader reads the topic from there before it sends. An event gets its final number when it is
+first read for sending: above the topic's last for that order, or none if the topic has told the same (`ToldEvents`). A store of 0.2.0 has no offsets, so it goes by the time of its newest order.
+
+**Tests.** In `FeedTest`, `aConsumerHearsWhatBecomesOfAnOrderAfterARestore` and `whatItHasHeardIsNotToldAgainThoughTheSameCopyIsRestoredTwice`. `FeedIT` restores real nodes beside a real broker.
+
+**Cost.** The feed's user needs `Read` on the topic. After a restore, events wait until each shard has read all that was sent since the backup. Records that Kafka has deleted by then can't be read, so the
+topic must keep them for as long as backups are kept.
 
 ## A new subscriber misses the events of its roll-out: open
 

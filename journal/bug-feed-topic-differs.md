@@ -12,7 +12,15 @@ Storing the topic with the shard would have needed a command to change it. This 
 
 **Test.** `FeedTest.noEventLeavesWhileOneNodeHasAnotherTopic`.
 
-**Still open.** A new model tester gave one node the brokers of another Kafka cluster, which had the topic, and lost that node's events in the same way. Lists of brokers may rightly differ, so nodes
-would have to compare Kafka's cluster id, which a node learns only once it connects. There was no time. `FeedTest.noEventLeavesWhileOneNodeHasAnotherKafkaCluster` is expected to fail.
-
 **Cost.** With the feed on, four small messages a second to each such peer. One node's slip holds back the events of every shard that it has a replica of.
+
+## Another Kafka cluster
+
+A new model tester gave one node the brokers of another Kafka cluster, which had the topic, and lost that node's events in the same way.
+
+**Fix.** Lists of brokers may rightly differ, so each node asks its brokers for their cluster's id, and tells its peers that too. The absence of a rival is not enough, since the nodes with the right
+brokers may not have reached them yet. So a leader sends only once a second node of the shard has named the same cluster. The sink counts no acknowledgement from any other.
+
+**Tests.** `FeedTest.noEventLeavesWhileOneNodeHasAnotherKafkaCluster`, also with only the wrong brokers up, and `aRollingRestartMovesTheFeedToAnotherKafkaCluster`.
+
+**Cost.** Every node connects as it starts. A node that alone has `--feed`, or alone has ever reached Kafka, sends nothing.

@@ -1,13 +1,16 @@
-# One event that the topic refuses holds up its shard's feed
+# One event that the topic refused held up its shard's feed
 
-**Found by** an independent model tester of the clients and connectors. It is open.
+**Found by** an independent model tester of the clients and connectors.
 
-**How it showed.** The topic had `max.message.bytes=16384`, and one order had 100 lines with long names. None of that shard's later events was sent. Kafka's default of 1 MB is safe,
-nothing is lost, and raising the topic's limit mends it.
+**How it showed.** The topic had `max.message.bytes=16384`, and one order had 100 lines with long names. None of that shard's later events was sent.
 
-**Cause.** A shard's events are deleted up to one number, so `Feed` repeats a page until all of it is acknowledged.
+**Cause.** A shard's events were deleted up to one number, so `Feed` repeated a page until all of it was acknowledged.
 
-**Fix.** None yet. It needs a table for the events of orders that are set aside, so that the rest can go on. Sending the event without its lines would break the promise
-that a repeat has the same bytes.
+**Fix.** The sink tells a refusal of the event itself from any other failure. The leader reports such events with the page, and the shard moves them, and their orders' later events, to
+rows by order (`SetAside`). Those are offered again every 5 s, and count in the backlog and its lag.
 
-**Test.** `FeedTest.anEventThatIsAlwaysRefusedHoldsUpNoOtherOrder` is expected to fail.
+Sending the event without its lines would have broken the promise that a repeat has the same bytes. Setting aside whatever fails would have rewritten the whole backlog in every outage.
+
+**Tests.** `FeedTest.anEventThatIsAlwaysRefusedHoldsUpNoOtherOrder`, and `FeedIT` with a real broker.
+
+**Cost.** While any event is set aside, one more read of a row for each event that is sent. Those that were set aside leave at about 1,000 a second and shard.

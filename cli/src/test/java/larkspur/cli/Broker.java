@@ -13,10 +13,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
 /** A real Kafka broker in a process of its own, which speaks TLS and asks for a password. */
@@ -98,6 +103,26 @@ final class Broker implements AutoCloseable {
         assertThat(log).content().contains(STARTED);
     }
 
+    /** Sets {@code max.message.bytes} of a topic that exists. */
+    void limit(String topic, int bytes) throws ExecutionException, InterruptedException {
+        var change = new AlterConfigOp(new ConfigEntry("max.message.bytes", "" + bytes), AlterConfigOp.OpType.SET);
+        var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+        try (Admin admin = Admin.create(options())) {
+            admin.incrementalAlterConfigs(Map.of(resource, List.of(change)))
+                    .all()
+                    .get();
+            await().atMost(Run.PATIENCE)
+                    .pollInSameThread()
+                    .until(() -> admin.describeConfigs(List.of(resource))
+                            .all()
+                            .get()
+                            .get(resource)
+                            .get("max.message.bytes")
+                            .value()
+                            .equals("" + bytes));
+        }
+    }
+
     /** SIGKILL. */
     void kill() {
         process.destroyForcibly().onExit().join();
@@ -105,9 +130,7 @@ final class Broker implements AutoCloseable {
 
     /** All of a topic, as Kafka's own consumer and the CloudEvents SDK read it. */
     List<ConsumerRecord<String, CloudEvent>> read(String topic) {
-        Map<String, Object> options = new HashMap<>(access());
-        options.put("bootstrap.servers", address());
-        try (var consumer = new KafkaConsumer<>(options, new StringDeserializer(), new CloudEventDeserializer())) {
+        try (var consumer = new KafkaConsumer<>(options(), new StringDeserializer(), new CloudEventDeserializer())) {
             List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                     .map(partition -> new TopicPartition(topic, partition.partition()))
                     .toList();
@@ -132,6 +155,12 @@ final class Broker implements AutoCloseable {
             kill();
         }
         ports.close();
+    }
+
+    private Map<String, Object> options() {
+        Map<String, Object> options = new HashMap<>(access());
+        options.put("bootstrap.servers", address());
+        return options;
     }
 
     private static String login(String users) {

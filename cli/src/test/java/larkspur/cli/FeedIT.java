@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.cloudevents.CloudEvent;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,8 +17,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +32,7 @@ class FeedIT {
     private static final int RATE = Integer.getInteger("feed.rate", 100);
     private static final int SECONDS = Integer.getInteger("feed.seconds", 10);
     private static final String TRACE = "00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01";
+    private static final String TOPIC = "larkspur.orders";
     private static final String KEY = "a-clients-idempotency-key";
 
     @TempDir
@@ -61,7 +66,7 @@ class FeedIT {
                             + status.at("/feed/events").asLong()
                     == 0);
 
-            List<ConsumerRecord<String, CloudEvent>> records = broker.read("larkspur.orders");
+            List<ConsumerRecord<String, CloudEvent>> records = broker.read(TOPIC);
             Map<String, List<CloudEvent>> stories = firstCopies(records);
             assertThat(stories).hasSize((int) accepted());
             Api api = cluster.api();
@@ -90,6 +95,93 @@ class FeedIT {
                             - stories.values().stream().mapToInt(List::size).sum(),
                     kills);
         }
+    }
+
+    @Test
+    void aRefusedEventWaitsAloneAndARestoredOrderGoesOnFromTheTopicsNumber(@TempDir Path backup) throws Exception {
+        try (Broker broker = new Broker(dir.resolve("kafka"));
+                TestCluster started = TestCluster.up(
+                        dir.resolve("shop"),
+                        "--shards=1",
+                        "--retry-budget=5s",
+                        "--feed=" + broker.address(),
+                        "--feed-properties=" + properties(broker))) {
+            cluster = started;
+            broker.start();
+            cluster.payment().setFaults("[{\"fault\": \"refuse\", \"match\": \"tok_flaky\"}]");
+            Storefront shop = cluster.storefront(0);
+            JsonNode flaky = shop.place("ada", new Storefront.Basket("TEAPOT-1", "tok_flaky", "12345"));
+            shop.awaitField(flaky, "status", "stuck");
+            awaitEventsToSend(0);
+
+            broker.limit(TOPIC, 2048);
+            JsonNode large = shop.place("bob", largeBasket());
+            JsonNode small = shop.place("eve", Storefront.Basket.PLAIN);
+            shop.awaitField(large, "charge", "charged");
+            shop.awaitField(small, "charge", "charged");
+            awaitEventsToSend(5);
+            assertThat(firstCopies(broker.read(TOPIC))).containsOnlyKeys(idOf(flaky), idOf(small));
+
+            Path data = cluster.dir().resolve("data");
+            cluster.run("down").succeeded();
+            Run.of(new ProcessBuilder("cp", "-a", data.toString(), backup.toString()), "")
+                    .succeeded();
+            cluster.run("up").succeeded();
+            cluster.payment().setFaults("[{\"fault\": \"refuse\", \"match\": \"tok_flaky\"}]");
+            replay(flaky);
+            shop.awaitField(flaky, "status", "stuck");
+            awaitEventsToSend(5);
+
+            cluster.run("down").succeeded();
+            Disks.delete(data);
+            Files.move(backup.resolve("data"), data);
+            broker.limit(TOPIC, 1 << 20);
+            cluster.run("up").succeeded();
+            replay(flaky);
+            shop.awaitField(flaky, "charge", "charged");
+            awaitEventsToSend(0);
+
+            Map<String, List<CloudEvent>> stories = firstCopies(broker.read(TOPIC));
+            compare(stories.get(idOf(large)), cluster.api());
+            assertThat(stories.get(idOf(flaky)))
+                    .extracting(event -> event.getType().split("\\.", -1)[2])
+                    .containsExactly(
+                            "placed",
+                            "stuck",
+                            "replayed",
+                            "stuck",
+                            "replayed",
+                            "authorized",
+                            "reserved",
+                            "confirmed",
+                            "captured");
+        }
+    }
+
+    /** Its lines don't compress. */
+    private static Storefront.Basket largeBasket() {
+        Random random = new Random(1);
+        String nextLine = "\", \"quantity\": 1, \"unit_price\": 1}, {\"sku\": \"";
+        String skus = Stream.generate(() -> new BigInteger(240, random).toString(Character.MAX_RADIX))
+                .limit(100)
+                .collect(Collectors.joining(nextLine));
+        return new Storefront.Basket(skus, "tok_123", "12345");
+    }
+
+    /** It is turned away until the order has been looked up. */
+    private void replay(JsonNode order) {
+        await().atMost(Run.PATIENCE)
+                .until(() -> cluster.run("dead-letters", "replay", "--customer=ada", "--order=" + idOf(order))
+                                .exitCode()
+                        == 0);
+    }
+
+    private static String idOf(JsonNode order) {
+        return order.path("id").asString();
+    }
+
+    private void awaitEventsToSend(int events) {
+        awaitStatus(status -> status.at("/feed/events").asLong() == events);
     }
 
     private Path properties(Broker broker) throws IOException {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.OptionalInt;
 import larkspur.platform.Buckets;
 import larkspur.rules.Bytes;
 
@@ -35,21 +36,27 @@ public record OrderRef(ByteString key) {
 
     /** Empty if this can't be the id of an order of this customer. */
     public static Optional<OrderRef> parse(String customer, String id) {
-        if (id.length() != ID_LENGTH || !id.startsWith(ID_PREFIX)) {
+        OptionalInt bucket = bucketOf(id);
+        if (bucket.isEmpty()) {
             return Optional.empty();
+        }
+        OrderRef order = of(customer, HexFormat.fromHexDigitsToLong(id, ID_PREFIX.length(), ID_LENGTH - BUCKET_DIGITS));
+        return order.bucket() == bucket.getAsInt() ? Optional.of(order) : Optional.empty();
+    }
+
+    /** Empty if this can't be an order's id. */
+    public static OptionalInt bucketOf(String id) {
+        if (id.length() != ID_LENGTH || !id.startsWith(ID_PREFIX)) {
+            return OptionalInt.empty();
         }
         for (int index = ID_PREFIX.length(); index < ID_LENGTH; index++) {
             // A table has no branch to mispredict between digits and letters.
             char digit = id.charAt(index);
             if (!HexFormat.isHexDigit(digit) || (digit & LOWER_CASE_BIT) == 0) {
-                return Optional.empty();
+                return OptionalInt.empty();
             }
         }
-        int bucketAt = ID_LENGTH - BUCKET_DIGITS;
-        OrderRef order = of(customer, HexFormat.fromHexDigitsToLong(id, ID_PREFIX.length(), bucketAt));
-        return order.bucket() == HexFormat.fromHexDigits(id, bucketAt, ID_LENGTH)
-                ? Optional.of(order)
-                : Optional.empty();
+        return OptionalInt.of(HexFormat.fromHexDigits(id, ID_LENGTH - BUCKET_DIGITS, ID_LENGTH));
     }
 
     /** What the keys of all the customer's orders start with. It begins with the bucket, in two bytes, and the rest of the hash

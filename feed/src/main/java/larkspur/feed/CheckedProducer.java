@@ -5,6 +5,7 @@ import java.lang.reflect.Constructor;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
@@ -26,15 +27,18 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Makes a producer that connects only to what a {@link BrokerProbe} takes for a broker. Kafka's own allocates whatever the first four
+ * A producer that connects only to what a {@link BrokerProbe} takes for a broker. Kafka's own allocates whatever the first four
  * bytes of an answer say, which for "HTTP" is most of a node's heap, and no setting limits that (KAFKA-4090). Only a constructor that is
  * not public takes another network client.
  */
-final class CheckedProducer {
-    private CheckedProducer() {}
+record CheckedProducer(Producer<String, byte[]> kafka, ProducerMetadata metadata) {
+    /** The id of the cluster that it last heard from. A broker need not have one. */
+    String cluster() {
+        return Objects.requireNonNullElse(metadata.fetch().clusterResource().clusterId(), "without an id");
+    }
 
     /** {@code onRefusal} is told, on the producer's thread, why an address was not connected to. */
-    static Producer<String, byte[]> open(Map<String, Object> settings, Consumer<String> onRefusal) {
+    static CheckedProducer open(Map<String, Object> settings, Consumer<String> onRefusal) {
         ProducerConfig config = new ProducerConfig(settings);
         LogContext log = new LogContext();
         List<String> brokers = config.getList(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG);
@@ -69,7 +73,7 @@ final class CheckedProducer {
                     MetadataRecoveryStrategy.forName(config.getString("metadata.recovery.strategy")),
                     ClientUtils.bootstrapConfiguration(config, brokers),
                     config.getBoolean("metadata.cluster.check.enable"));
-            return producerWith(config, metadata, client, versions);
+            return new CheckedProducer(producerWith(config, metadata, client, versions), metadata);
         } catch (ReflectiveOperationException | RuntimeException e) {
             selector.close();
             throw new KafkaException("Failed to construct kafka producer", e);

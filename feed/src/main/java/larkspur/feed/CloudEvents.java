@@ -2,23 +2,31 @@ package larkspur.feed;
 
 import com.ethlo.time.ITU;
 import java.io.ByteArrayOutputStream;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** Writes an event in the JSON format of CloudEvents 1.0. The same event always gives the same bytes. */
+/** Reads and writes an event in the JSON format of CloudEvents 1.0. The same event always gives the same bytes. */
 final class CloudEvents {
     static final String CONTENT_TYPE = "application/cloudevents+json; charset=UTF-8";
 
@@ -69,6 +77,35 @@ final class CloudEvents {
             json.writeEndObject().writeEndObject();
         }
         return bytes.toByteArray();
+    }
+
+    /** The kind, order, sequence, time and version of an event. Empty for anything else that a topic may hold. */
+    static Optional<FeedEvent> read(byte[] bytes) {
+        Map<String, String> fields = new HashMap<>();
+        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), bytes)) {
+            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+                if (token.isScalarValue()) {
+                    fields.put(json.currentName(), json.getString());
+                }
+            }
+            Optional<Kind> kind = TYPES.keySet().stream()
+                    .filter(each -> Objects.equals(TYPES.get(each), fields.get("type")))
+                    .findAny();
+            Optional<OrderRef> order =
+                    OrderRef.parse(fields.getOrDefault("customer", ""), fields.getOrDefault("subject", ""));
+            if (kind.isEmpty() || order.isEmpty()) {
+                return Optional.empty();
+            }
+            return Optional.of(FeedEvent.newBuilder()
+                    .setKind(kind.get())
+                    .setOrder(order.get().key())
+                    .setSequence(Integer.parseInt(fields.getOrDefault("ordersequence", "")))
+                    .setAt(Instant.parse(fields.getOrDefault("time", "")).toEpochMilli())
+                    .setVersion(Long.parseLong(fields.getOrDefault("version", "")))
+                    .build());
+        } catch (JacksonException | NumberFormatException | DateTimeException _) {
+            return Optional.empty();
+        }
     }
 
     private static void writeDetails(JsonGenerator json, FeedEvent event) {

@@ -5,19 +5,27 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import larkspur.intake.feed.FeedMode;
+import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
+import larkspur.intake.v1.ReadBack;
 import larkspur.intake.v1.ReadFeed;
+import larkspur.intake.v1.TopicPosition;
+import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
+import larkspur.rules.Bytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +44,9 @@ public final class Feed {
 
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
+    /** How often events that the topic has refused are offered again, and the brokers' cluster is looked at. */
+    private static final Duration RECHECK = Duration.ofSeconds(5);
+
     /** Several times what a core's orders make, and yet a backlog that leaves at this rate doesn't crowd them out. */
     private static final int CATCH_UP_EVENTS_PER_SECOND = 40_000;
 
@@ -52,24 +63,31 @@ public final class Feed {
     private final Loop loop;
     private final Outboxes outboxes;
     private final boolean hasSink;
-    private final IntFunction<Optional<String>> rivalTopic;
+    private final Peers peers;
     private final Map<Integer, Lane> lanes = new HashMap<>();
-    /** Why each shard's last send failed. */
+    /** Why each shard's events wait. */
     private final SortedMap<Integer, String> troubles = new TreeMap<>();
+    /** By partition, the offset after the last event that this node has had acknowledged. */
+    private final Map<Integer, Long> reached = new HashMap<>();
+
+    private Destination destination;
+    /** Why the destination is not known. */
+    private String unreachable = "";
 
     private int shardsLed;
 
-    /**
-     * Sets to work. Without a sink it does nothing.
-     *
-     * @param rivalTopic one that another node of a shard sends to, if it is not this node's
-     */
-    public Feed(Loop loop, Outboxes outboxes, Optional<Sink> sink, IntFunction<Optional<String>> rivalTopic) {
-        this.rivalTopic = rivalTopic;
+    /** Sets to work. Without a sink it does nothing. */
+    public Feed(Loop loop, Outboxes outboxes, Setup setup, Peers peers) {
         this.loop = loop;
         this.outboxes = outboxes;
-        this.hasSink = sink.isPresent();
-        sink.ifPresent(given -> loop.execute(() -> beat(given)));
+        this.peers = peers;
+        this.hasSink = setup.sink().isPresent();
+        this.destination = new Destination(setup.topic(), "");
+        setup.sink()
+                .ifPresent(sink -> loop.execute(() -> {
+                    locate(sink);
+                    beat(sink);
+                }));
     }
 
     /** Why this node can't send the events of the shards that it leads, or empty. */
@@ -77,18 +95,48 @@ public final class Feed {
         if (!hasSink && IntStream.range(0, outboxes.shards()).anyMatch(outboxes::leads)) {
             return "it was given no brokers with --feed";
         }
+        if (!destination.isKnown()) {
+            return unreachable;
+        }
         return troubles.isEmpty() ? "" : troubles.firstEntry().getValue();
+    }
+
+    /** Also on a node that leads no shard, since its peers need its word. */
+    private void locate(Sink sink) {
+        sink.locate(
+                cluster -> loop.execute(() -> {
+                    if (!cluster.equals(destination.cluster())) {
+                        LOG.info("The feed's brokers belong to Kafka cluster {}", cluster);
+                        destination = new Destination(destination.topic(), cluster);
+                        reached.clear();
+                        peers.announce(destination);
+                    }
+                    loop.schedule(RECHECK, () -> locate(sink));
+                }),
+                cause -> loop.execute(() -> {
+                    if (!destination.isKnown() && unreachable.isEmpty()) {
+                        warn(cause);
+                    }
+                    unreachable = cause;
+                    loop.schedule(destination.isKnown() ? RECHECK : AFTER_FAILURE, () -> locate(sink));
+                }));
     }
 
     private void beat(Sink sink) {
         shardsLed = 0;
         for (int shard = 0; shard < outboxes.shards(); shard++) {
-            if (outboxes.leads(shard)) {
+            if (!outboxes.leads(shard)) {
+                troubles.remove(shard);
+            } else if (destination.isKnown()) {
                 shardsLed++;
                 lanes.computeIfAbsent(shard, led -> new Lane(led, sink)).wake();
             }
         }
         loop.schedule(BEAT, () -> beat(sink));
+    }
+
+    private static void warn(String cause) {
+        LOG.warn("Events stay on the nodes, since the feed can't send them: {}", cause);
     }
 
     /** The first round has each order's first event, the second its second, and so on. */
@@ -105,12 +153,57 @@ public final class Feed {
         return new ArrayDeque<>(rounds);
     }
 
+    /** A page on its way. */
+    private static final class Delivery {
+        final FeedPage page;
+        final Destination to;
+        final boolean wasAside;
+        final Queue<List<FeedEvent>> rounds;
+        /** Orders of which no more may be sent. */
+        final Set<ByteString> held;
+
+        final Set<EventName> sent = new HashSet<>();
+
+        Delivery(FeedPage page, Destination to, boolean wasAside) {
+            this.page = page;
+            this.to = to;
+            this.wasAside = wasAside;
+            this.rounds = rounds(page.getEventsList());
+            this.held = new HashSet<>(page.getHeldList());
+        }
+
+        List<FeedEvent> nextRound() {
+            return rounds.remove().stream()
+                    .filter(event -> !held.contains(event.getOrder()))
+                    .toList();
+        }
+
+        ReadFeed report() {
+            ReadFeed.Builder report = ReadFeed.newBuilder().setIncarnation(page.getIncarnation());
+            List<EventName> names =
+                    page.getEventsList().stream().map(FeedOutbox::nameOf).toList();
+            if (wasAside) {
+                names.stream().filter(sent::contains).forEach(report::addResent);
+            } else {
+                names.stream().filter(name -> !sent.contains(name)).forEach(report::addUnsent);
+                report.setSentThrough(page.getLast());
+            }
+            return report.build();
+        }
+    }
+
     /** One shard's way to the sink, with one page under way at most. */
     private final class Lane {
         private final int shard;
         private final Sink sink;
-        private long sentThrough;
+        /** What became of the last page. It goes with each read until another page has been sent. */
+        private ReadFeed report = ReadFeed.getDefaultInstance();
+
         private boolean busy;
+        private boolean anyAside;
+        private ByteString asideFrom = ByteString.EMPTY;
+        private long asideDueNanos = loop.nanoTime();
+        private String refusal = "";
 
         Lane(int shard, Sink sink) {
             this.shard = shard;
@@ -125,19 +218,83 @@ public final class Feed {
         }
 
         private void read() {
-            outboxes.read(
-                    shard,
-                    ReadFeed.newBuilder().setSentThrough(sentThrough).build(),
-                    answer -> answer.ifPresentOrElse(page -> proceed(page, rounds(page.getEventsList())), this::rest));
+            Destination to = destination;
+            ReadFeed.Builder request = report.toBuilder()
+                    .setPosition(
+                            TopicPosition.newBuilder().setDestination(to.text()).putAllOffsets(reached));
+            boolean aside = anyAside && loop.nanoTime() - asideDueNanos >= 0;
+            if (aside) {
+                request.setAsideFrom(asideFrom);
+            }
+            ask(request, page -> {
+                anyAside = page.getAnyAside();
+                if (page.hasReadBackFrom()) {
+                    readBack(page, to, Map.of());
+                } else {
+                    proceed(new Delivery(page, to, aside));
+                }
+            });
         }
 
-        private void proceed(FeedPage page, Queue<List<FeedEvent>> rounds) {
-            if (!rounds.isEmpty()) {
-                send(rounds.remove(), () -> proceed(page, rounds));
+        private void ask(ReadFeed.Builder request, Consumer<FeedPage> then) {
+            outboxes.read(shard, request.build(), answer -> answer.ifPresentOrElse(then, this::rest));
+        }
+
+        /** Tells the shard what the topic has of its orders, a stretch at a time. */
+        private void readBack(FeedPage page, Destination to, Map<Integer, Long> ends) {
+            if (!mayUse(to)) {
                 return;
             }
-            sentThrough = page.getLast();
-            if (page.getMore()) {
+            sink.read(
+                    page.getReadBackFrom(),
+                    ends,
+                    bucket -> Buckets.shardOf(bucket, outboxes.shards()) == shard,
+                    stretch -> loop.execute(() -> handIn(page, to, stretch)),
+                    cause -> loop.execute(() -> {
+                        complain("it must read the topic back first, and can't: " + cause);
+                        loop.schedule(AFTER_FAILURE, this::rest);
+                    }));
+        }
+
+        private void handIn(FeedPage page, Destination to, Sink.Stretch stretch) {
+            if (!stretch.isLast()) {
+                complain("it is reading the topic back, since all of the shard's nodes have restarted");
+            }
+            ask(
+                    ReadFeed.newBuilder()
+                            .setIncarnation(page.getIncarnation())
+                            .setPosition(page.getReadBackFrom().toBuilder().putAllOffsets(stretch.next()))
+                            .setReadBack(ReadBack.newBuilder()
+                                    .addAllEvents(stretch.events())
+                                    .setAtEnd(stretch.isLast())),
+                    next -> {
+                        if (next.hasReadBackFrom() && next.getIncarnation() == page.getIncarnation()) {
+                            readBack(next, to, stretch.ends());
+                        } else {
+                            read();
+                        }
+                    });
+        }
+
+        private void proceed(Delivery delivery) {
+            if (!delivery.rounds.isEmpty()) {
+                send(delivery, delivery.nextRound());
+                return;
+            }
+            FeedPage page = delivery.page;
+            report = delivery.report();
+            if (delivery.wasAside) {
+                asideFrom = page.getMore()
+                        ? Bytes.next(page.getEventsList().getLast().getOrder())
+                        : ByteString.EMPTY;
+                asideDueNanos = loop.nanoTime() + (delivery.sent.isEmpty() ? RECHECK : BEAT).toNanos();
+            }
+            if ((anyAside || !delivery.held.isEmpty()) && !refusal.isEmpty()) {
+                complain("the topic refuses some orders' events, which are set aside: " + refusal);
+            } else {
+                recover();
+            }
+            if (page.getMore() || delivery.wasAside) {
                 Duration share = Duration.ofSeconds((long) page.getEventsCount() * shardsLed);
                 loop.schedule(share.dividedBy(CATCH_UP_EVENTS_PER_SECOND), this::read);
             } else {
@@ -145,39 +302,54 @@ public final class Feed {
             }
         }
 
-        private void send(List<FeedEvent> events, Runnable then) {
-            if (!outboxes.leads(shard)) {
+        private void send(Delivery delivery, List<FeedEvent> events) {
+            if (events.isEmpty()) {
+                proceed(delivery);
+            } else if (mayUse(delivery.to)) {
+                sink.send(
+                        delivery.to.cluster(), events, outcome -> loop.execute(() -> take(delivery, events, outcome)));
+            }
+        }
+
+        private void take(Delivery delivery, List<FeedEvent> events, Sink.Outcome outcome) {
+            events.forEach(event -> delivery.sent.add(FeedOutbox.nameOf(event)));
+            outcome.unsent().forEach(event -> delivery.sent.remove(FeedOutbox.nameOf(event)));
+            for (FeedEvent event : outcome.refused()) {
+                delivery.sent.remove(FeedOutbox.nameOf(event));
+                delivery.held.add(event.getOrder());
+            }
+            if (delivery.to.equals(destination)) {
+                reached.putAll(outcome.reached());
+            }
+            if (!outcome.unsent().isEmpty()) {
+                complain(outcome.cause());
+                loop.schedule(AFTER_FAILURE, () -> send(delivery, outcome.unsent()));
+                return;
+            }
+            if (!outcome.refused().isEmpty()) {
+                refusal = outcome.cause();
+            }
+            proceed(delivery);
+        }
+
+        /** If not, the lane gives its page up, and starts again at a later beat. */
+        private boolean mayUse(Destination to) {
+            Optional<String> objection = peers.objection(shard);
+            objection.ifPresent(this::complain);
+            boolean may = objection.isEmpty() && outboxes.leads(shard) && to.equals(destination);
+            if (!may) {
                 rest();
-                return;
             }
-            Optional<String> rival = rivalTopic.apply(shard);
-            if (rival.isPresent()) {
-                complain(
-                        "its --feed-topic is not '" + rival.get() + "', which another node of shard " + shard + " has");
-                loop.schedule(AFTER_FAILURE, () -> send(events, then));
-                return;
-            }
-            sink.send(
-                    events,
-                    outcome -> loop.execute(() -> {
-                        if (outcome.unsent().isEmpty()) {
-                            recover();
-                            then.run();
-                        } else {
-                            complain(outcome.cause());
-                            loop.schedule(AFTER_FAILURE, () -> send(outcome.unsent(), then));
-                        }
-                    }));
+            return may;
         }
 
         private void rest() {
-            troubles.remove(shard);
             busy = false;
         }
 
         private void complain(String cause) {
             if (troubles.isEmpty()) {
-                LOG.warn("Events stay on the nodes, since the feed can't send them: {}", cause);
+                warn(cause);
             }
             troubles.put(shard, cause);
         }

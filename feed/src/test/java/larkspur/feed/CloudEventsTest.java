@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
@@ -56,6 +57,16 @@ class CloudEventsTest {
         FeedEvent unknown = event(Kind.ORDER_PLACED, 1).setKindValue(99).build();
 
         assertThatThrownBy(() -> CloudEvents.write(unknown)).hasMessageContaining("later version");
+    }
+
+    @Test
+    void anEventIsReadBackAndNothingElseIs() {
+        FeedEvent stuck = event(Kind.ORDER_STUCK, 2).build();
+
+        assertThat(CloudEvents.read(CloudEvents.write(stuck))).contains(stuck);
+        assertThat(List.of("", "7", "{}", "[null]", "{\"type\": \"larkspur.order.placed.v1\"", "no JSON"))
+                .allSatisfy(other ->
+                        assertThat(CloudEvents.read(other.getBytes(UTF_8))).isEmpty());
     }
 
     private static FeedEvent.Builder event(Kind kind, int sequence) {

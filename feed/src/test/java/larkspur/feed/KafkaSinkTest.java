@@ -35,7 +35,8 @@ class KafkaSinkTest {
                     FeedEvent.newBuilder().setOrder(OrderRef.of("ada", 7).key()).build();
             var outcome = new CompletableFuture<Sink.Outcome>();
 
-            new KafkaSink(ProducerSettings.of(address, given), "orders").send(List.of(event), outcome::complete);
+            new KafkaSink(ProducerSettings.of(address, given), "orders")
+                    .send("kafka", List.of(event), outcome::complete);
 
             assertThat(outcome.get().unsent()).containsExactly(event);
             assertThat(outcome.get().cause()).contains(server.getLocalPort() + " does not answer as a Kafka broker");

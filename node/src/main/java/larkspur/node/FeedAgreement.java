@@ -1,8 +1,11 @@
 package larkspur.node;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import larkspur.feed.Destination;
 import larkspur.feed.Feed;
+import larkspur.feed.Peers;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Network.Topic;
 import larkspur.saga.transactions.Surroundings;
@@ -11,37 +14,70 @@ import larkspur.saga.transactions.Surroundings;
  * Compares the feed's options among the nodes of each shard. Events that are discarded, or sent to another topic, can't be sent
  * again, so no single node's mistake may do either.
  */
-final class FeedAgreement {
-    /** No topic has this name. */
+final class FeedAgreement implements Peers {
+    /** No destination reads so. */
     private static final String OFF = "";
 
     private final MapPlacement placement;
-    private final Feed.Setup own;
-    private final ShardGossip topics;
+    private final FeedMode mode;
+    private final DiskWatch disks;
+    private final ShardGossip words;
+    private Destination own;
 
-    FeedAgreement(Surroundings world, MapPlacement placement, Feed.Setup own) {
+    FeedAgreement(Surroundings world, MapPlacement placement, Feed.Setup setup, DiskWatch disks) {
         this.placement = placement;
-        this.own = own;
-        Optional<String> word = switch (own.mode()) {
-            case AS_IT_IS -> Optional.empty();
-            case ON -> Optional.of(own.topic());
-            case OFF -> Optional.of(OFF);
-        };
-        topics = new ShardGossip(world, Topic.FEED, placement.shards(), placement::nodesOfShard, () -> word);
+        this.mode = setup.mode();
+        this.disks = disks;
+        this.own = new Destination(setup.topic(), "");
+        words = new ShardGossip(world, Topic.FEED, placement.shards(), placement::nodesOfShard, this::word);
     }
 
     /** What this node does to the shard's feed. */
     FeedMode modeOf(int shard) {
-        boolean outvoted = own.mode() == FeedMode.OFF
-                && Collections.frequency(topics.heardOf(shard), OFF)
-                        < placement.nodesOfShard(shard).size();
-        return outvoted ? FeedMode.AS_IT_IS : own.mode();
+        return mode == FeedMode.OFF && !agreeOnOff(shard) ? FeedMode.AS_IT_IS : mode;
     }
 
-    /** A topic that another node of the shard was given, and this one was not. */
-    Optional<String> rivalTopic(int shard) {
-        return topics.heardOf(shard).stream()
-                .filter(topic -> !topic.equals(OFF) && !topic.equals(own.topic()))
-                .findFirst();
+    @Override
+    public void announce(Destination located) {
+        own = located;
+    }
+
+    /** Silence is no consent: a node's peers may not have reached their own brokers yet. */
+    @Override
+    public Optional<String> objection(int shard) {
+        List<Destination> heard = words.heardOf(shard).stream()
+                .filter(word -> !word.equals(OFF))
+                .map(Destination::parse)
+                .toList();
+        String whose = ", which another node of shard " + shard + " has";
+        for (Destination other : heard) {
+            if (!other.topic().equals(own.topic())) {
+                return Optional.of("its --feed-topic is not '" + other.topic() + "'" + whose);
+            }
+            if (other.isKnown() && !other.equals(own)) {
+                return Optional.of(
+                        "its --feed names Kafka cluster " + own.cluster() + " and not " + other.cluster() + whose);
+            }
+        }
+        int needed = Math.min(2, placement.nodesOfShard(shard).size());
+        return Collections.frequency(heard, own) >= needed
+                ? Optional.empty()
+                : Optional.of("no other node of shard " + shard + " has reached its Kafka cluster");
+    }
+
+    /** A full disk can keep a node down, so then a majority is enough, unless a node that runs wants the feed. */
+    private boolean agreeOnOff(int shard) {
+        List<String> heard = words.heardOf(shard);
+        int nodes = placement.nodesOfShard(shard).size();
+        return heard.stream().allMatch(OFF::equals)
+                && (heard.size() == nodes || (heard.size() > nodes / 2 && disks.isShort(shard)));
+    }
+
+    private Optional<String> word() {
+        return switch (mode) {
+            case AS_IT_IS -> Optional.empty();
+            case ON -> Optional.of(own.text());
+            case OFF -> Optional.of(OFF);
+        };
     }
 }

@@ -85,7 +85,7 @@ public record Node(
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
                 world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());
-        FeedAgreement feedAgreement = new FeedAgreement(world, placement, feedSetup);
+        FeedAgreement feedAgreement = new FeedAgreement(world, placement, feedSetup, disks);
         Borrower borrower = new Borrower(world.loop(), settings.shards());
         Intake intake = new Intake(
                 settings.backlogLimit(),
@@ -110,7 +110,7 @@ public record Node(
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
-        Feed feed = new Feed(world.loop(), intakes, feedSetup.sink(), feedAgreement::rivalTopic);
+        Feed feed = new Feed(world.loop(), intakes, feedSetup, feedAgreement);
         Reports reports = new Reports(world, stores, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
         reports.add(report -> report.setDoubt(directory.doubt().orElse("")).setRebuilding(directory.isRebuilding()));
         Cluster cluster = new ClusterView(

@@ -10,7 +10,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import larkspur.feed.Feed;
-import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Request;
@@ -22,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The feed against a stand-in for Kafka. {@code -Dfeed.seeds=N} runs more storms. */
@@ -73,7 +71,7 @@ class FeedTest {
     @ValueSource(booleans = {false, true})
     void oneNodeWithoutTheOptionOrWithOffKeepsItsShardsEventsAndSaysSo(boolean off) {
         withFeed((shop, topic) -> {
-            topic.setups.put(1, off ? Feed.Setup.OFF : Feed.Setup.NONE);
+            topic.setups.put(1, _ -> off ? Feed.Setup.OFF : Feed.Setup.NONE);
             restartInTurn(shop);
             shop.sell(1);
             shop.awaitRest();
@@ -115,7 +113,8 @@ class FeedTest {
     @Test
     void noEventLeavesWhileOneNodeHasAnotherTopic() {
         withFeed((shop, topic) -> {
-            topic.setups.put(1, Feed.Setup.to((_, then) -> then.accept(Sink.Outcome.SENT), "mistyped"));
+            Topic mistyped = elsewhere(shop, 1);
+            topic.setups.put(1, loop -> Feed.Setup.to(mistyped.sink(loop), "mistyped"));
             restartInTurn(shop);
             shop.sell(1);
             shop.awaitRest();
@@ -129,26 +128,39 @@ class FeedTest {
         });
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "An event that the topic refuses holds up its shard's feed",
-            withExceptions = AssertionError.class)
-    void anEventThatIsAlwaysRefusedHoldsUpNoOtherOrder() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void anEventThatIsAlwaysRefusedHoldsUpNoOtherOrder(int refused) {
         withFeed((shop, topic) -> {
+            shop.fail("refuse book");
+            topic.failingShare = 1;
             SeenOrder large = shop.place(1).getFirst().getOrders(0);
             topic.refusedOrder = large.getId();
+            topic.refusedSequence = refused;
+            topic.failingShare = 0;
+            // So that its last events come after the first have been set aside.
+            shop.idle(3);
+            shop.heal();
             shop.sell(2);
             shop.awaitRest();
+            restartInTurn(shop);
             shop.idle(30);
 
-            assertThat(shop.get("/v1/cluster").at("/feed/events").asLong()).isLessThanOrEqualTo(5);
+            JsonNode status = shop.get("/v1/cluster");
+            assertThat(status.at("/feed/events").asLong()).isEqualTo(6 - refused);
+            assertThat(status.at("/feed/lag_ms").asLong()).isGreaterThan(30_000);
+            assertThat(status.findValuesAsString("feed_trouble")).anyMatch(trouble -> trouble.endsWith("too large"));
+            assertThat(topic.eventsOf(large)).hasSize(refused - 1);
+
+            topic.refusedOrder = "";
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            shop.idle(2);
+            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
+                    .containsOnly("");
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After a restore an ordersequence can name another event",
-            withExceptions = AssertionError.class)
     void aConsumerHearsWhatBecomesOfAnOrderAfterARestore() {
         withFeed((shop, topic) -> {
             shop.fail("refuse authorize");
@@ -157,28 +169,101 @@ class FeedTest {
             shop.idle(30);
             shop.world.backups.restore(beforeItSticks, shop::heal);
             shop.awaitNodes();
-            drain(shop);
 
+            assertThat(topic.differences(drain(shop))).isEmpty();
             assertThat(topic.eventsOf(order))
                     .extracting(FeedEvent::getKind)
-                    .contains(FeedEvent.Kind.PAYMENT_AUTHORIZED);
+                    .contains(FeedEvent.Kind.ORDER_STUCK, FeedEvent.Kind.PAYMENT_AUTHORIZED);
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nodes don't compare which Kafka cluster their brokers belong to",
-            withExceptions = AssertionError.class)
-    void noEventLeavesWhileOneNodeHasAnotherKafkaCluster() {
+    void whatItHasHeardIsNotToldAgainThoughTheSameCopyIsRestoredTwice() {
         withFeed((shop, topic) -> {
-            topic.setups.put(1, Feed.Setup.to((_, then) -> then.accept(Sink.Outcome.SENT), "orders"));
+            shop.fail("refuse book");
+            shop.place(200);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(30);
+            for (int restore = 0; restore < 2; restore++) {
+                shop.world.backups.restore(copy, shop::heal);
+                shop.awaitNodes();
+
+                assertThat(topic.differences(drain(shop))).isEmpty();
+            }
+            assertThat(shop.world.fleet.leaders().rows().get('i')).isEqualTo(shop.world.plan.shards());
+        });
+    }
+
+    @Test
+    void aRestartOfAllNodesLeavesNoGap() {
+        withFeed((shop, topic) -> {
+            topic.failingShare = 0.5;
+            shop.sell(3);
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            topic.failingShare = 0;
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noEventLeavesWhileOneNodeHasAnotherKafkaCluster(boolean onlyThatAnswers) {
+        withFeed((shop, topic) -> {
+            Topic other = elsewhere(shop, 2);
+            topic.failingShare = onlyThatAnswers ? 1 : 0;
+            topic.setups.put(1, loop -> Feed.Setup.to(other.sink(loop), "orders"));
             restartInTurn(shop);
             shop.sell(1);
             shop.idle(5);
+            assertThat(other.isEmpty()).isTrue();
+            assertThat(shop.get("/v1/cluster").at("/nodes/1/feed_trouble").asString())
+                    .contains("Kafka cluster");
+
+            topic.failingShare = 0;
             topic.setups.clear();
             restartInTurn(shop);
-
             assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
+    void aRollingRestartMovesTheFeedToAnotherKafkaCluster() {
+        withFeed((shop, topic) -> {
+            Topic other = elsewhere(shop, 2);
+            shop.world.plan.founders().forEach(node -> topic.setups.put(node, loop -> other.feed(node, loop)));
+            restartInTurn(shop);
+            shop.sell(1);
+
+            assertThat(other.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
+    void offFreesAFullDiskWhileANodeIsDown() {
+        withFeed((shop, topic) -> {
+            topic.failingShare = 1;
+            shop.sell(1);
+            shop.awaitRest();
+            List.of(0, 1).forEach(node -> topic.setups.put(node, _ -> Feed.Setup.OFF));
+            restartInTurn(shop);
+            shop.world.fleet.setShortOfDisk(0, true);
+            shop.idle(10);
+            assertThat(shop.get("/v1/cluster").at("/feed/discarded").asLong()).isZero();
+
+            shop.world.fleet.setShortOfDisk(0, false);
+            shop.idle(5);
+            shop.world.fleet.cluster().kill(2);
+            shop.idle(10);
+            assertThat(shop.get("/v1/cluster").at("/feed/discarded").asLong()).isZero();
+
+            shop.world.fleet.setShortOfDisk(0, true);
+            shop.idle(5);
+            assertThat(shop.get("/v1/cluster").at("/feed/discarded").asLong()).isEqualTo(5 * Shop.ORDERS_A_SECOND);
+            shop.world.fleet.setShortOfDisk(0, false);
+            shop.world.fleet.cluster().start(2);
+            shop.awaitNodes();
         });
     }
 
@@ -188,7 +273,7 @@ class FeedTest {
             topic.failingShare = 1;
             shop.sell(1);
             shop.awaitRest();
-            shop.world.plan.founders().forEach(node -> topic.setups.put(node, Feed.Setup.OFF));
+            shop.world.plan.founders().forEach(node -> topic.setups.put(node, _ -> Feed.Setup.OFF));
             restartInTurn(shop);
             shop.sell(1);
             shop.awaitRest();
@@ -220,6 +305,12 @@ class FeedTest {
                 .node(0)
                 .requests()
                 .ask(shard, Request.newBuilder().setRead(read).build(), Duration.ofSeconds(60), _ -> {}, onFailure);
+    }
+
+    private static Topic elsewhere(Shop shop, int cluster) {
+        Topic other = new Topic(cluster);
+        other.standIn(shop.world);
+        return other;
     }
 
     private static void withFeed(BiConsumer<Shop, Topic> script) {

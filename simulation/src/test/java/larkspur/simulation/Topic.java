@@ -8,30 +8,41 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import larkspur.events.OrderRef;
 import larkspur.feed.Feed;
 import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.TopicPosition;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 
 /** Stands in for Kafka, as badly as a sink may: it reorders and drops events, loses answers, and takes events long after a refusal. */
 final class Topic implements Plant {
+    private static final String AWAY = "the broker is away";
+    private static final int STRETCH_EVENTS = 100;
     private static final String WAITS = "( order_stuck| order_replayed)*";
     private static final String AUTHORIZED = WAITS + " payment_authorized";
     private static final String RESERVED = AUTHORIZED + WAITS + " stock_reserved";
 
     /** What nodes that start from now on are told, if not to send here. */
-    final Map<Integer, Feed.Setup> setups = new HashMap<>();
+    final Map<Integer, Function<Loop, Feed.Setup>> setups = new HashMap<>();
 
     double failingShare;
-    /** Its events are too large for the topic. */
+    /** One of its events is too large for the topic. */
     String refusedOrder = "";
+
+    int refusedSequence = 1;
     /** A planted bug. */
     boolean lying;
 
     private final Dice dice;
+    private final String cluster;
+    /** Its one partition. */
+    private final List<FeedEvent> log = new ArrayList<>();
+
     private final Map<String, List<FeedEvent>> firstCopies = new HashMap<>();
     private final List<String> flaws = new ArrayList<>();
     private Loop outside;
@@ -39,6 +50,7 @@ final class Topic implements Plant {
 
     Topic(long seed) {
         dice = new Dice(new SplittableRandom(seed));
+        cluster = "kafka-" + seed;
     }
 
     /** Late events arrive on this loop, so they outlive their sender. */
@@ -48,7 +60,16 @@ final class Topic implements Plant {
 
     @Override
     public Feed.Setup feed(int node, Loop loop) {
-        return setups.getOrDefault(node, Feed.Setup.to((events, then) -> take(events, loop, then), "orders"));
+        return setups.getOrDefault(node, own -> Feed.Setup.to(sink(own), "orders"))
+                .apply(loop);
+    }
+
+    Sink sink(Loop sender) {
+        return new Connection(sender);
+    }
+
+    boolean isEmpty() {
+        return log.isEmpty();
     }
 
     int repeats() {
@@ -104,9 +125,10 @@ final class Topic implements Plant {
     private void take(List<FeedEvent> events, Loop sender, Consumer<Sink.Outcome> then) {
         Duration way = failingShare > 0 && dice.chance(0.1) ? dice.millis(100, 5000) : dice.millis(1, 30);
         List<FeedEvent> unsent = new ArrayList<>();
+        List<FeedEvent> refused = new ArrayList<>();
         for (FeedEvent event : events) {
-            if (new OrderRef(event.getOrder()).id().equals(refusedOrder)) {
-                unsent.add(event);
+            if (new OrderRef(event.getOrder()).id().equals(refusedOrder) && event.getSequence() == refusedSequence) {
+                refused.add(event);
             } else if (dice.chance(failingShare)) {
                 unsent.add(event);
                 if (failingShare < 1 && dice.chance(0.5)) {
@@ -116,10 +138,29 @@ final class Topic implements Plant {
                 outside.schedule(dice.upTo(way), () -> append(event));
             }
         }
-        sender.schedule(way.plusMillis(1), () -> then.accept(new Sink.Outcome(unsent, "the broker is away")));
+        String cause = unsent.isEmpty() ? "too large" : AWAY;
+        sender.schedule(way.plusMillis(1), () -> then.accept(new Sink.Outcome(unsent, refused, cause, end())));
+    }
+
+    private Map<Integer, Long> end() {
+        return Map.of(0, (long) log.size());
+    }
+
+    private Sink.Stretch stretch(TopicPosition from, Map<Integer, Long> ends, IntPredicate buckets) {
+        long early =
+                log.stream().takeWhile(event -> event.getAt() < from.getSince()).count();
+        int start = (int) from.getOffsetsOrDefault(0, early);
+        int stop = Math.min(log.size(), start + STRETCH_EVENTS);
+        return new Sink.Stretch(
+                log.subList(start, stop).stream()
+                        .filter(event -> buckets.test(new OrderRef(event.getOrder()).bucket()))
+                        .toList(),
+                Map.of(0, (long) stop),
+                ends.isEmpty() ? end() : ends);
     }
 
     private void append(FeedEvent event) {
+        log.add(event);
         List<FeedEvent> before =
                 firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
         if (event.getSequence() == before.size() + 1) {
@@ -128,6 +169,38 @@ final class Topic implements Plant {
             repeats++;
         } else {
             flaws.add("After " + before + " came " + event);
+        }
+    }
+
+    private final class Connection implements Sink {
+        private final Loop sender;
+
+        Connection(Loop sender) {
+            this.sender = sender;
+        }
+
+        @Override
+        public void locate(Consumer<String> then, Consumer<String> onFailure) {
+            answer(() -> then.accept(cluster), onFailure);
+        }
+
+        @Override
+        public void send(String expected, List<FeedEvent> events, Consumer<Outcome> then) {
+            take(events, sender, then);
+        }
+
+        @Override
+        public void read(
+                TopicPosition from,
+                Map<Integer, Long> ends,
+                IntPredicate buckets,
+                Consumer<Stretch> then,
+                Consumer<String> onFailure) {
+            answer(() -> then.accept(stretch(from, ends, buckets)), onFailure);
+        }
+
+        private void answer(Runnable success, Consumer<String> onFailure) {
+            sender.schedule(dice.millis(1, 30), dice.chance(failingShare) ? () -> onFailure.accept(AWAY) : success);
         }
     }
 }

@@ -58,7 +58,6 @@ public final class Intake implements Answerer<Request, Reply> {
     private final BulkJobs jobs;
     private final Chores chores;
     private final Duration keyWindow;
-    private final IntFunction<FeedMode> feed;
 
     /**
      * Makes the rules for every shard.
@@ -84,7 +83,6 @@ public final class Intake implements Answerer<Request, Reply> {
         this.jobs = new BulkJobs(backlogs);
         this.chores = new Chores(shards);
         this.keyWindow = keyWindow;
-        this.feed = feed;
     }
 
     @Override
@@ -157,7 +155,7 @@ public final class Intake implements Answerer<Request, Reply> {
             return true;
         });
         store.attempt(tx -> {
-            FeedOutbox.turn(tx, feed.apply(tx.shard()));
+            storefront.turnFeed(tx);
             loans.shortage(tx).ifPresent(onShortage);
             return true;
         });

@@ -68,15 +68,20 @@ public final class Storefront {
         if (newer.isPresent()) {
             return refuse(Refusal.STALE_TOKEN).setFencingToken(newer.getAsLong());
         }
+        boolean fed = turnFeed(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());
         Backlogs.countAccepted(tx, stamp);
         OrderRef ref = OrderRef.of(request.getCustomer(), stamp);
         ClientKeys.open(tx, key, ref.stamp());
-        StoredOrder order = StoredOrder.create(
-                tx, ref, request, ClientKeys.digestOf(key.row()), FeedOutbox.turn(tx, feed.apply(tx.shard())));
+        StoredOrder order = StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
         order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
         return Reply.newBuilder().setOrder(view);
+    }
+
+    /** Turns the shard's feed on or off, as the nodes were told, and returns whether it is on. */
+    public boolean turnFeed(Transaction tx) {
+        return FeedOutbox.turn(tx, feed.apply(tx.shard()), Stamps.millis(Backlogs.lastStamp(tx)));
     }
 
     /** Adds whether {@link #place} would refuse a new order now. */

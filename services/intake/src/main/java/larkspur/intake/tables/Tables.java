@@ -7,6 +7,7 @@ import larkspur.intake.v1.Action;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FenceBounds;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyEpoch;
@@ -96,6 +97,9 @@ public final class Tables {
 
     /** By number. */
     public static final Table<FeedEvent> FEED_EVENTS = new Table<>('m', FeedEvent.getDefaultInstance());
+
+    /** By a letter: {@code p} for the position in the topic, and before an order {@code a} for set aside and {@code t} for told. */
+    public static final Table<FeedNote> FEED_NOTES = new Table<>('i', FeedNote.getDefaultInstance());
 
     private Tables() {}
 }

@@ -1,0 +1,74 @@
+package larkspur.intake.feed;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.EventName;
+import larkspur.intake.v1.FeedBounds;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.FeedNote;
+import larkspur.intake.v1.FeedPage;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/** Events that the topic has refused, and the later ones of their orders. They wait here, in order, so that other orders' go on. */
+final class SetAside {
+    private static final ByteString PREFIX = Bytes.ofByte('a');
+
+    private SetAside() {}
+
+    static boolean holds(Transaction tx, ByteString order) {
+        return Tables.FEED_NOTES.get(tx, PREFIX.concat(order)) != null;
+    }
+
+    static void add(Transaction tx, FeedBounds.Builder bounds, FeedEvent event) {
+        ByteString key = PREFIX.concat(event.getOrder());
+        Tables.FEED_NOTES.put(
+                tx,
+                key,
+                Tables.FEED_NOTES.getOrEmpty(tx, key).toBuilder()
+                        .addEvents(event)
+                        .build());
+        if (bounds.getAside() == 0) {
+            bounds.setAsideSince(event.getAt());
+        }
+        bounds.setAside(bounds.getAside() + 1);
+    }
+
+    static void remove(Transaction tx, FeedBounds.Builder bounds, EventName sent) {
+        ByteString key = PREFIX.concat(sent.getOrder());
+        List<FeedEvent> before = Tables.FEED_NOTES.getOrEmpty(tx, key).getEventsList();
+        List<FeedEvent> left = before.stream()
+                .filter(event -> event.getSequence() > sent.getSequence())
+                .toList();
+        if (left.size() == before.size()) {
+            return;
+        }
+        if (left.isEmpty()) {
+            Tables.FEED_NOTES.delete(tx, key);
+        } else {
+            Tables.FEED_NOTES.put(
+                    tx, key, FeedNote.newBuilder().addAllEvents(left).build());
+        }
+        bounds.setAside(bounds.getAside() - before.size() + left.size());
+    }
+
+    /** Adds whole orders' events, from one order's key on. */
+    static void fill(Transaction tx, FeedPage.Builder page, ByteString from) {
+        int[] bytes = {0};
+        Tables.FEED_NOTES.scan(tx, PREFIX, PREFIX.concat(from), (_, note) -> {
+            page.setMore(page.getEventsCount() > 0
+                    && (page.getEventsCount() + note.getEventsCount() > FeedOutbox.MOST_EVENTS
+                            || bytes[0] >= FeedOutbox.MOST_BYTES));
+            if (!page.getMore()) {
+                page.addAllEvents(note.getEventsList());
+                bytes[0] += note.getSerializedSize();
+            }
+            return !page.getMore();
+        });
+    }
+
+    static void discard(Transaction tx) {
+        Tables.FEED_NOTES.deleteAll(tx, PREFIX);
+    }
+}
