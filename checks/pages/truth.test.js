@@ -56,8 +56,8 @@ describe("with a long retry budget", () => {
       await sees(page.getByRole("article").nth(index), "You were charged $39.98.");
     }
 
-    await page.route("**/v1/**", (route) => route.abort());
     reachable = false;
+    await page.route("**/v1/**", (route) => route.abort());
     await sees(page, "We can't reach the shop just now.");
     assert.equal(await showing(page, UNCHARGED), 0);
     assert.equal(await showing(page.getByRole("article").last(), "You were charged"), 1);
