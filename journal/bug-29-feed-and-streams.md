@@ -32,8 +32,9 @@ first read for sending: above the topic's last for that order, or none if the to
 
 **Tests.** In `FeedTest`, `aConsumerHearsWhatBecomesOfAnOrderAfterARestore` and `whatItHasHeardIsNotToldAgainThoughTheSameCopyIsRestoredTwice`. `FeedIT` restores real nodes beside a real broker.
 
-**Cost.** The feed's user needs `Read` on the topic. After a restore, events wait until each shard has read all that was sent since the backup. Records that Kafka has deleted by then can't be read, so the
-topic must keep them for as long as backups are kept.
+**Cost.** The feed's user needs `Read` on the topic. After a restore, events wait until each shard has read all that was sent since the backup.
+
+**Still open** if Kafka has deleted those records by then (`FeedTest.soItDoesIfTheBackupIsOlderThanTheTopicsRetention`). Nothing then knows what consumers were told, so any number either skips an event or tells one twice.
 
 ## A new subscriber misses the events of its roll-out: open
 

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The feed against a stand-in for Kafka. {@code -Dfeed.seeds=N} runs more storms. */
@@ -162,11 +163,22 @@ class FeedTest {
 
     @Test
     void aConsumerHearsWhatBecomesOfAnOrderAfterARestore() {
+        hearsAfterARestore(_ -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the topic knows what consumers were told", withExceptions = AssertionError.class)
+    void soItDoesIfTheBackupIsOlderThanTheTopicsRetention() {
+        hearsAfterARestore(Topic::expire);
+    }
+
+    private static void hearsAfterARestore(Consumer<Topic> meanwhile) {
         withFeed((shop, topic) -> {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             Backups.Copy beforeItSticks = shop.world.backups.take();
             shop.idle(30);
+            meanwhile.accept(topic);
             shop.world.backups.restore(beforeItSticks, shop::heal);
             shop.awaitNodes();
 

@@ -47,6 +47,7 @@ final class Topic implements Plant {
     private final List<String> flaws = new ArrayList<>();
     private Loop outside;
     private int repeats;
+    private int logStart;
 
     Topic(long seed) {
         dice = new Dice(new SplittableRandom(seed));
@@ -70,6 +71,11 @@ final class Topic implements Plant {
 
     boolean isEmpty() {
         return log.isEmpty();
+    }
+
+    /** Its retention ends for all that it holds. Consumers still remember that. */
+    void expire() {
+        logStart = log.size();
     }
 
     int repeats() {
@@ -149,7 +155,7 @@ final class Topic implements Plant {
     private Sink.Stretch stretch(TopicPosition from, Map<Integer, Long> ends, IntPredicate buckets) {
         long early =
                 log.stream().takeWhile(event -> event.getAt() < from.getSince()).count();
-        int start = (int) from.getOffsetsOrDefault(0, early);
+        int start = (int) Math.max(logStart, from.getOffsetsOrDefault(0, early));
         int stop = Math.min(log.size(), start + STRETCH_EVENTS);
         return new Sink.Stretch(
                 log.subList(start, stop).stream()
