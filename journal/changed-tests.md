@@ -144,4 +144,5 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 The pages' test of 15 open orders failed in one of four full runs. By the code, its stand-in for the node still answered reads that had begun before the node was "cut off", and such an answer
 rightly ends the page's warning. Those reads now fail too, and the assertions are the same.
 
-Nobody read the changed tests under `node/` and `directory/` that came with the fixes to storage.
+A model that wrote none of the changed tests under `node/` and `directory/` read every hunk there that lost a line. None is weaker: stand-ins now send `expires_at` and `not_executed`,
+exact lists of calls gained look-ups, and `FoundingGuardTest` and `RegionsFileTest` went with the classes that a cluster's id and the check of a new address replaced.
