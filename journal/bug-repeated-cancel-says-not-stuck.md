@@ -6,6 +6,6 @@
 
 **Cause.** Only bulk jobs read the `Idempotency-Key`.
 
-**Fix.** The log of actions keeps a digest of the key, and a repeat is found among the shard's latest 1,000 actions. Answering 202 to any cancellation of a cancelled order was simpler, but would have changed a documented 409, and does nothing for a dismissal.
+**Fix.** The shard keeps a digest of the key (bug-operators-keys-forgotten.md). Answering 202 to any cancellation of a cancelled order was simpler, but would have changed a documented 409, and does nothing for a dismissal.
 
 **Test.** `OperatorActionsTest`.

@@ -42,7 +42,7 @@ public final class DataFolder {
     public static boolean hasId(Path folder) {
         return folder.resolve(ClusterId.FILE).toFile().length() > 0
                 || hasEntries(folder.resolve("map"))
-                || isFromBeforeIds(folder);
+                || LayoutFile.isOfEarlierRelease(folder);
     }
 
     /** Makes it the first folder of a new cluster, and returns that cluster's id. A node may be waiting on it. */
@@ -61,7 +61,13 @@ public final class DataFolder {
             }
         }
         try (FileDisk disk = new FileDisk(folder)) {
-            if (isFromBeforeIds(folder) && ClusterId.load(disk).equals(ClusterId.NONE)) {
+            if (LayoutFile.isOfEarlierRelease(folder) && ClusterId.load(disk).equals(ClusterId.NONE)) {
+                // A start would rewrite the layout, which is the only sign that the folder needs no id.
+                if (!hasReplicas(folder)) {
+                    throw new StorageFailure(
+                            "An earlier release used " + folder + ", but its log/ and stores/ are empty."
+                                    + " Mount their disks. If those are lost, empty the whole folder");
+                }
                 ClusterId.save(disk, ClusterId.UPGRADED);
             }
             History history = History.of(MapFile.load(disk));
@@ -87,10 +93,6 @@ public final class DataFolder {
 
     static void makePrivate(Path folder) throws IOException {
         PrivateFiles.restrictContents(folder, OWN_NAMES);
-    }
-
-    private static boolean isFromBeforeIds(Path folder) {
-        return LayoutFile.isOfEarlierRelease(folder) && hasReplicas(folder);
     }
 
     private static boolean hasReplicas(Path folder) {

@@ -10,6 +10,7 @@ import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.archive.Recalled;
 import larkspur.intake.v1.Chore;
 import larkspur.intake.v1.ChoreResult;
 import larkspur.intake.v1.Copies;
@@ -51,6 +52,34 @@ class ClientKeysTest {
         assertThat(bench.place("finished").getId()).isEqualTo(finished.getId());
         assertThat(bench.place("open").getId()).isEqualTo(open.getId());
         assertThat(bench.place("ada", "finished", "tok_other").getRefusal()).isEqualTo(Refusal.KEY_REUSED);
+    }
+
+    @Test
+    void anOperatorsKeyOutlastsTheArchivingOfItsOrder() {
+        Order order = bench.place("key");
+        Request.Builder replay =
+                Request.newBuilder().setReplay(RulesBench.nameOf(order)).setActionKey(7);
+        bench.ask(replay);
+        bench.payment.answer("declined");
+        List<Copy> copies = List.of(archive(order));
+
+        assertThat(Recalled.complete(replay.build(), bench.ask(replay), copies).getRepeated())
+                .isTrue();
+        Request.Builder cancel = replay.setCancel(RulesBench.nameOf(order));
+        assertThat(Recalled.complete(cancel.build(), bench.ask(cancel), copies).getRefusal())
+                .isEqualTo(Refusal.NOT_STUCK);
+    }
+
+    @Test
+    void aShardKeepsAHundredThousandKeysOfOperators() {
+        Request.Builder replay = Request.newBuilder().setReplay(RulesBench.nameOf(bench.place("key")));
+        for (int key = 1; key <= 100_001; key++) {
+            bench.ask(replay.setActionKey(key));
+        }
+
+        assertThat(rowsOf('a')).isEqualTo(200_000);
+        assertThat(bench.ask(replay.setActionKey(2)).getRepeated()).isTrue();
+        assertThat(bench.ask(replay.setActionKey(1)).getRepeated()).isFalse();
     }
 
     @Test

@@ -57,6 +57,14 @@ class DataFolderTest {
     }
 
     @Test
+    void anUpgradeWaitsForItsVolumes() throws IOException {
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
+        writeLog();
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+    }
+
+    @Test
     void aWatchNoticesThatTheLogIsGone() throws IOException {
         writeLog();
         FolderWatch watch = new FolderWatch(folder);

@@ -106,6 +106,19 @@ class OperatorActionsTest {
     }
 
     @Test
+    void theRepeatOfAReplayThatFoundNothingParkedMovesNothing() {
+        String order = stickOneInEachShard().getFirst();
+        post(order + "/replay", "", "first");
+        post(order + "/replay", "", "second");
+        idle(20);
+
+        assertThat(post(order + "/replay", "", "second").headers().get("idempotent-replayed"))
+                .isEqualTo("true");
+        assertThat(statusOf(order)).isEqualTo("stuck");
+        assertThat(get(order).get("replays").asInt()).isOne();
+    }
+
+    @Test
     void aReplayThatFindsNothingParkedIsNotLogged() {
         String order = stickOneInEachShard().getFirst();
         post(order + "/cancel", "", "first");

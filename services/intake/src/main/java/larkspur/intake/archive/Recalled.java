@@ -67,6 +67,8 @@ public final class Recalled {
         Reply.Builder whole;
         if (request.hasPlace()) {
             whole = Storefront.repeat(request.getPlace(), order);
+        } else if (reply.getRepeated()) {
+            whole = Reply.newBuilder().setOrder(order).setRepeated(true);
         } else if (request.hasCancel()) {
             whole = Storefront.refuse(Refusal.NOT_STUCK);
         } else if (request.hasDismiss()) {

@@ -5,7 +5,6 @@ import com.google.protobuf.UInt64Value;
 import java.util.Optional;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Action;
-import larkspur.intake.v1.ActionOrBuilder;
 import larkspur.intake.v1.Actions;
 import larkspur.intake.v1.Job;
 import larkspur.rules.Bytes;
@@ -13,13 +12,10 @@ import larkspur.rules.Transaction;
 
 /** The latest things that operators did in a shard, each committed with its effect. It also keeps the jobs that have left the job book, since another shard may still be running them. */
 public final class ActionLog {
-    private static final long KEPT = 100_000;
+    static final long KEPT = 100_000;
 
-    /** More than a shard gets while one request is being sent again. */
-    private static final int SEARCHED_FOR_A_KEY = 1000;
-
-    /** Displaced jobs lie under this byte, and actions after it. */
-    private static final ByteString DISPLACED = Bytes.ofByte(0);
+    /** Displaced jobs, whose ids start with a letter, and {@link ActionKeys} lie under this byte. Actions lie after it. */
+    static final ByteString UNLISTED = Bytes.ofByte(0);
 
     private ActionLog() {}
 
@@ -57,21 +53,12 @@ public final class ActionLog {
         return Optional.ofNullable(Tables.ACTIONS.get(tx, keyOfDisplaced(id))).map(Action::getDisplacedPart);
     }
 
-    /** Whether the request with this action's key has been carried out. */
-    static boolean has(Transaction tx, ActionOrBuilder action) {
-        return action.getKey() != 0
-                && latest(tx, SEARCHED_FOR_A_KEY).getActionsList().stream()
-                        .anyMatch(earlier -> earlier.getKey() == action.getKey()
-                                && earlier.getVerb() == action.getVerb()
-                                && earlier.getOrder().equals(action.getOrder()));
-    }
-
     public static Actions.Builder latest(Transaction tx, int limit) {
         Actions.Builder actions = Actions.newBuilder();
         Tables.ACTIONS.scan(
                 tx,
                 ByteString.EMPTY,
-                Bytes.after(DISPLACED),
+                Bytes.after(UNLISTED),
                 (_, action) -> actions.addActions(withSequence(action)).getActionsCount() < limit);
         return actions;
     }
@@ -84,10 +71,10 @@ public final class ActionLog {
     }
 
     private static ByteString keyOfDisplaced(String id) {
-        return DISPLACED.concat(ByteString.copyFromUtf8(id));
+        return UNLISTED.concat(ByteString.copyFromUtf8(id));
     }
 
-    private static ByteString newestFirst(long number) {
+    static ByteString newestFirst(long number) {
         return Bytes.of(Long.MAX_VALUE - number);
     }
 }

@@ -18,16 +18,18 @@ public final class OrderActions {
     private OrderActions() {}
 
     public static Reply.Builder answer(Transaction tx, Verb verb, OrderName name, Request request) {
+        Action keyed = ActionKeys.request(verb, name, request.getActionKey());
+        boolean repeated = ActionKeys.has(tx, keyed);
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
         if (order.isEmpty()) {
-            return Storefront.notHere(tx, name);
+            Reply.Builder elsewhere = Storefront.notHere(tx, name);
+            // An archived order accepts a replay, and refuses the other two.
+            if (!repeated && verb == Verb.REPLAY && elsewhere.hasLookup()) {
+                ActionKeys.add(tx, keyed);
+            }
+            return elsewhere.setRepeated(repeated);
         }
-        Action.Builder action = Action.newBuilder()
-                .setVerb(verb)
-                .setOrder(name)
-                .setKey(request.getActionKey())
-                .setSequence(request.getAfterAction());
-        if (ActionLog.has(tx, action)) {
+        if (repeated) {
             return Reply.newBuilder().setOrder(order.get().show()).setRepeated(true);
         }
         boolean changesNothing = verb == Verb.REPLAY && order.get().letterCount() == 0;
@@ -35,8 +37,10 @@ public final class OrderActions {
         if (refusal.isPresent()) {
             return Storefront.refuse(refusal.get());
         }
+        ActionKeys.add(tx, keyed);
         if (!changesNothing) {
-            ActionLog.record(tx, action);
+            ActionLog.record(
+                    tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
         }
         return Reply.newBuilder().setOrder(order.get().show());
     }

@@ -1,0 +1,14 @@
+# An upgrade that started before its volumes never got a cluster id
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** The first start of 0.3.0 found `log/` and `stores/` empty on all three nodes, since they were mounts. With the mounts back no node
+became ready: each "belongs to no cluster", while `init` said that it belonged to one.
+
+**Cause.** A folder needs no id only if an earlier release wrote it, which its `layout` shows, and if it has replicas. The first start saw none, saved no id, and rewrote `layout`.
+
+**Fix.** Such a start is refused before anything is written, and `init` refuses the folder too.
+
+**Test.** `DataFolderTest.anUpgradeWaitsForItsVolumes`.
+
+**Cost.** A folder of an earlier release that has lost both must be emptied by hand.
