@@ -16,7 +16,7 @@ DOCUMENTED = {
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
-    "cancel": {(202, None), (409, "not_stuck")},
+    "cancel": {(202, None), (409, "not_stuck"), (409, "turned_down")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
 

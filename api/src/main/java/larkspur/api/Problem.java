@@ -100,6 +100,11 @@ final class Problem extends RuntimeException {
             case STALE_TOKEN ->
                 new Problem(409, "stale_token", "Send the order again with the Fencing-Token of this answer.");
             case NOT_STUCK -> new Problem(409, "not_stuck", "Only a stuck order can be cancelled.");
+            case TURNED_DOWN ->
+                new Problem(
+                        409,
+                        "turned_down",
+                        "A provider has turned the order down, and a restore may have forgotten that it was rejected. Replay it to end it.");
             case NOT_RECONCILED ->
                 unavailable(
                         "All nodes of its shard have restarted, so the order is being checked with the providers. Ask again later.");

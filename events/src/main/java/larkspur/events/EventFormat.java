@@ -48,7 +48,8 @@ final class EventFormat {
                         .setPaymentToken(token);
             case OrderConfirmed(long total, String currency) ->
                 out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
-            case OrderCancelled _ -> out.getOrderCancelledBuilder();
+            case OrderCancelled(boolean declined) ->
+                out.getOrderCancelledBuilder().setDeclined(declined);
             case Replayed replayed -> encode(replayed, out);
             case PaymentAuthorized(long expiresAt) ->
                 out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
@@ -62,7 +63,8 @@ final class EventFormat {
             case ShipmentBooked(String tracking, long expiresAt) ->
                 out.getShipmentBookedBuilder().setTrackingNumber(tracking).setHoldExpiresAt(expiresAt);
             case Undeliverable _ -> out.getUndeliverableBuilder();
-            case ShipmentCancelled _ -> out.getShipmentCancelledBuilder();
+            case ShipmentCancelled(boolean declined) ->
+                out.getShipmentCancelledBuilder().setDeclined(declined);
             case StepDelayed(Step step, long failing, long next) ->
                 out.getStepDelayedBuilder()
                         .setStep(step)
@@ -119,7 +121,7 @@ final class EventFormat {
                 new OrderConfirmed(
                         in.getOrderConfirmed().getTotal(),
                         in.getOrderConfirmed().getCurrency());
-            case ORDER_CANCELLED -> new OrderCancelled();
+            case ORDER_CANCELLED -> new OrderCancelled(in.getOrderCancelled().getDeclined());
             case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed());
             case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed());
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed());
@@ -136,7 +138,8 @@ final class EventFormat {
                         in.getShipmentBooked().getTrackingNumber(),
                         in.getShipmentBooked().getHoldExpiresAt());
             case UNDELIVERABLE -> new Undeliverable();
-            case SHIPMENT_CANCELLED -> new ShipmentCancelled();
+            case SHIPMENT_CANCELLED ->
+                new ShipmentCancelled(in.getShipmentCancelled().getDeclined());
             case STEP_DELAYED ->
                 new StepDelayed(
                         in.getStepDelayed().getStep(),

@@ -3,6 +3,7 @@ package larkspur.events;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import larkspur.events.Operation.Result;
 import larkspur.rules.CallKey;
 import larkspur.rules.UnreadableException;
@@ -15,15 +16,6 @@ import larkspur.rules.v1.Verdict;
  * once, so an undo that found something undid the latest one before it.
  */
 public record Ledger(String order, List<Verdict> verdicts) {
-    /**
-     * Payment also voids to renew a hold and to clear a doubt. So the void of a cancellation counts its tries from here, and a look-up
-     * can tell it by its key.
-     */
-    public static final int TRIES_BEFORE_CANCELLING_VOID = 1_000_000;
-
-    /** The same for the void that marks a capture as dismissed. */
-    public static final int TRIES_BEFORE_DISMISSING_VOID = 2_000_000;
-
     /** What a step does to the world, in the providers' words. */
     public enum Effect {
         HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
@@ -119,42 +111,49 @@ public record Ledger(String order, List<Verdict> verdicts) {
                 .isPresent();
     }
 
-    /** Whether the order had a hold, and a later authorization was declined. */
-    public boolean isRenewalDeclined() {
-        return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestAuthorization());
+    /** Whether a provider turned one of the order's steps down. */
+    public boolean isTurnedDown() {
+        return Stream.of(Effect.values()).anyMatch(this::isRejected);
     }
 
     /**
-     * Only a cancellation unbooks, voids under a key that says so, or releases the goods of an order that the warehouse has not turned
-     * down. An order that has been charged stands whatever was undone before, since an earlier restore may have forgotten its
-     * cancellation.
+     * Whether intake has had the order undone. Only then does a step unbook, leave a mark, or release the goods of an order that the
+     * warehouse has not turned down. An order that has been charged stands whatever was undone before, since an earlier restore may have
+     * forgotten its cancellation.
      */
-    public boolean isCancelled() {
+    public boolean isUndoneByIntake() {
         return capture().isEmpty()
                 && (latestOf(Effect.BOOKING.undo).isPresent()
-                        || latest(this::isCancellingVoid).isPresent()
+                        || has(Mark.CANCELLED)
+                        || has(Mark.DECLINED)
                         || (latestOf(Effect.RESERVATION.undo).isPresent() && !isRejected(Effect.BOOKING)));
     }
 
     /** Whether it was cancelled, or its renewal declined. A decline doesn't end an order that has been confirmed. */
     public boolean isCalledOff() {
-        return isCancelled() || (isRenewalDeclined() && !wasConfirmed());
+        return isUndoneByIntake() || (isRenewalDeclined() && !wasConfirmed());
+    }
+
+    /** Which of the two it was. A decline that nobody heard may have come before a cancellation. */
+    public boolean isCalledOffByDecline() {
+        return !has(Mark.CANCELLED) && (has(Mark.DECLINED) || isRenewalDeclined());
     }
 
     /** Whether an operator has given its capture up, and so may have collected the money by other means. */
     public boolean isDismissed() {
-        return capture().isEmpty()
-                && latest(verdict -> triesOfVoid(verdict) > TRIES_BEFORE_DISMISSING_VOID)
-                        .isPresent();
+        return capture().isEmpty() && has(Mark.DISMISSED);
     }
 
-    private boolean isCancellingVoid(Verdict verdict) {
-        return triesOfVoid(verdict) > TRIES_BEFORE_CANCELLING_VOID
-                && triesOfVoid(verdict) <= TRIES_BEFORE_DISMISSING_VOID;
+    public boolean has(Mark mark) {
+        return verdicts.stream()
+                .anyMatch(verdict -> Stream.of(Effect.values())
+                        .anyMatch(effect -> mark.isOn(CallKey.parse(verdict.getKey(), order, effect.undo)
+                                .tries())));
     }
 
-    private int triesOfVoid(Verdict verdict) {
-        return CallKey.parse(verdict.getKey(), order, Operation.VOID).tries();
+    /** Whether the order had a hold, and a later authorization was declined. */
+    private boolean isRenewalDeclined() {
+        return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestAuthorization());
     }
 
     private boolean isBefore(Verdict authorization, CallKey key) {

@@ -18,7 +18,8 @@ public sealed interface OrderEvent extends Message.Payload {
 
     record OrderConfirmed(long total, String currency) implements OrderEvent {}
 
-    record OrderCancelled() implements OrderEvent {}
+    /** @param declined the renewal of its hold was declined. Otherwise an operator has cancelled it */
+    record OrderCancelled(boolean declined) implements OrderEvent {}
 
     /** An operator has replayed what this step parked. The expiry is that of the order's hold, if intake knows it. */
     record Replayed(Step step, Scope scope, OptionalLong holdExpiresAt) implements OrderEvent {
@@ -74,7 +75,7 @@ public sealed interface OrderEvent extends Message.Payload {
     record Undeliverable() implements OrderEvent {}
 
     /** A cancelled order has no booking, and never will. */
-    record ShipmentCancelled() implements OrderEvent {}
+    record ShipmentCancelled(boolean declined) implements OrderEvent {}
 
     // From any step.
     record StepDelayed(Step step, long failingMillis, long nextAttemptAt) implements OrderEvent {}

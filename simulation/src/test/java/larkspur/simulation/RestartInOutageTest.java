@@ -33,7 +33,7 @@ class RestartInOutageTest {
         "WAREHOUSE, book, true, replay",
         "WAREHOUSE, book, false, replay"
     })
-    void anOrderIsStuckAndUnchargedAndTakesCommands(Provider down, String operation, boolean stuck, String verb) {
+    void anOrderIsStuckAndUnchargedAndCanBeReplayed(Provider down, String operation, boolean stuck, String verb) {
         for (Layout layout : Layout.values()) {
             run(layout, shop -> {
                 shop.fail("refuse " + operation);
@@ -48,12 +48,18 @@ class RestartInOutageTest {
                                 "stuck",
                                 "uncharged",
                                 down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
-                assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(202);
+                // The provider that is down may have turned the order down since the copy.
+                assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(verb.equals("cancel") ? 503 : 202);
                 // A replay may have to wait for two of a void's attempts.
                 shop.idle(130);
-                assertThat(shop.read(order).getStatus()).isEqualTo(verb.equals("cancel") ? "cancelled" : "stuck");
+                assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
                 shop.heal();
                 shop.idle(70);
+                if (verb.equals("cancel")) {
+                    assertThat(shop.intervene(verb, order).getOrders(0).getStatus())
+                            .isEqualTo("cancelled");
+                    shop.idle(10);
+                }
                 assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
             });
         }
@@ -82,7 +88,7 @@ class RestartInOutageTest {
     }
 
     @Test
-    void aCancellationInTheOutageVoidsAHoldThatWasMadeSinceTheCopy() {
+    void aCancellationWaitsOutTheOutageAndVoidsAHoldThatWasMadeSinceTheCopy() {
         run(Layout.APART, shop -> {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -94,7 +100,11 @@ class RestartInOutageTest {
             restoreWith(shop, copy, PAYMENT);
             shop.idle(PARKING_SECONDS);
 
-            assertThat(shop.intervene("cancel", order).getOrders(0).getHold()).isEqualTo("unknown");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
+            assertThat(shop.read(order).getHold()).isEqualTo("unknown");
+            shop.fail("refuse book");
+            shop.idle(70);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             shop.heal();
             shop.idle(70);
             assertThat(shop.executed()).containsExactlyInAnyOrder("authorize", "reserve", "release", "void");

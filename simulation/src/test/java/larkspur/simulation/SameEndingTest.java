@@ -12,17 +12,19 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.RestoreTest.Layout;
 import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order that was rejected or cancelled after the copy ends the same way after the restore. */
 class SameEndingTest {
     private static final int SETTLING_SECONDS = 70;
 
     /** Only the warehouse has the cancellation's mark, and payment's step doesn't ask there. */
-    @Test
-    @ExpectedToFail(value = "a decline is believed at once", withExceptions = AssertionError.class)
-    void aCancelledOrderWhoseCardIsDeclinedStaysCancelled() {
-        run(Layout.TOGETHER, shop -> {
+    @ParameterizedTest
+    @EnumSource
+    void aCancelledOrderWhoseCardIsDeclinedStaysCancelled(Layout layout) {
+        run(layout, shop -> {
             takeDown(shop, PAYMENT);
             SeenOrder order = placeWith(shop, "tok_decline");
             Backups.Copy copy = shop.world.backups.take();
@@ -31,6 +33,120 @@ class SameEndingTest {
 
             assertEnds(shop, order, "cancelled");
         });
+    }
+
+    /** The copy has intake failing on the news of the decline. */
+    @Test
+    void soDoesOneWhoseRejectionIntakeHadNotRead() {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.fleet.poison().failEvents("intake", true);
+            SeenOrder order = placeWith(shop, "tok_decline");
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            cancel(shop, order);
+            shop.world.fleet.poison().failEvents("intake", false);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void andOneWhoseRenewalWasDeclinedUnheard(Layout layout) {
+        run(layout, shop -> {
+            SeenOrder order = stuckWithAnExpiredHold(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.declineEveryCard(true);
+            shop.fail("lose_reply authorize", "refuse lookup");
+            shop.intervene("replay", order);
+            cancel(shop, order);
+            shop.world.providers.declineEveryCard(false);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    /** The decline is under a key that the restored step gives up in doubt. */
+    @Test
+    void aRenewalThatWasDeclinedIsNotTakenForACancellation() {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = stuckWithAnExpiredHold(shop);
+            shop.world.providers.declineEveryCard(true);
+            shop.fail("lose_reply authorize", "refuse lookup");
+            shop.intervene("replay", order);
+            shop.idle(2);
+            Backups.Copy copy = shop.world.backups.take();
+            assertEnds(shop, order, "rejected");
+            shop.world.providers.declineEveryCard(false);
+            shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
+            shop.awaitNodes();
+            awaitStuck(shop, order);
+
+            assertEnds(shop, order, "rejected");
+        });
+    }
+
+    /** The same ledger could be that of a call in doubt which nobody has replayed, so the order stays stuck until somebody does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"reserve", "book"})
+    void aRejectedOrderCannotBeCancelled(String operation) {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(
+                    WAREHOUSE, "stock/TEAPOT", operation.equals("book") ? "{'units':9}" : "{'units':0}");
+            shop.fail("lose_reply " + operation, "refuse lookup");
+            Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+            request.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setPostalCode("00000");
+            SeenOrder order = shop.ask(request).getOrders(0);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse void");
+            shop.intervene("replay", order);
+            shop.idle(SETTLING_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            restore(shop, copy);
+
+            assertOnlyAReplayEndsIt(shop, order);
+        });
+    }
+
+    /** It is pending in the copy, and gets stuck before payment can be asked. The card would pass if it were tried again. */
+    @ParameterizedTest
+    @EnumSource
+    void norCanOneWhoseDeclineIsKnownOnlyToAProviderThatIsDown(Layout layout) {
+        run(layout, shop -> {
+            shop.world.providers.declineEveryCard(true);
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            assertEnds(shop, order, "rejected");
+            shop.world.providers.declineEveryCard(false);
+            shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
+            shop.awaitNodes();
+            awaitStuck(shop, order);
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
+            shop.heal();
+            assertOnlyAReplayEndsIt(shop, order);
+        });
+    }
+
+    private static void assertOnlyAReplayEndsIt(Shop shop, SeenOrder order) {
+        shop.idle(SETTLING_SECONDS);
+        assertThat(shop.intervene("cancel", order).getProblem()).isEqualTo("turned_down");
+        shop.intervene("replay", order);
+        assertEnds(shop, order, "rejected");
+    }
+
+    private static SeenOrder stuckWithAnExpiredHold(Shop shop) {
+        shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+        shop.fail("refuse book");
+        SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        shop.idle(35);
+        shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0}");
+        return order;
     }
 
     private static void cancel(Shop shop, SeenOrder order) {

@@ -41,7 +41,7 @@ public final class Payment implements StepRules {
         events.on(OrderConfirmed.class, (step, confirmed) -> step.capture(confirmed.total(), confirmed.currency()));
         events.on(OutOfStock.class, (step, _) -> step.undo());
         events.on(Undeliverable.class, (step, _) -> step.undo());
-        events.on(ShipmentCancelled.class, (step, _) -> step.cancel());
+        events.on(ShipmentCancelled.class, (step, cancelled) -> step.callOff(cancelled.declined(), true));
     }
 
     @Override
@@ -77,7 +77,7 @@ public final class Payment implements StepRules {
     }
 
     @Override
-    public Optional<OrderEvent> undone() {
+    public Optional<OrderEvent> undone(boolean declined) {
         return Optional.of(new HoldReleased());
     }
 

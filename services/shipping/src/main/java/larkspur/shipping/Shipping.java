@@ -36,7 +36,7 @@ public final class Shipping implements StepRules {
     public void subscribe(Subscriptions events) {
         events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
-        events.on(OrderCancelled.class, (step, _) -> step.cancel());
+        events.on(OrderCancelled.class, (step, cancelled) -> step.callOff(cancelled.declined(), true));
     }
 
     @Override
@@ -58,13 +58,13 @@ public final class Shipping implements StepRules {
     }
 
     @Override
-    public Optional<OrderEvent> undone() {
-        return Optional.of(new ShipmentCancelled());
+    public Optional<OrderEvent> undone(boolean declined) {
+        return Optional.of(new ShipmentCancelled(declined));
     }
 
     /** The release of the goods and of the hold waits for this. */
     @Override
-    public Optional<OrderEvent> dismissed() {
-        return undone();
+    public Optional<OrderEvent> dismissed(boolean declined) {
+        return undone(declined);
     }
 }

@@ -6,6 +6,7 @@ import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
+import larkspur.events.Mark;
 import larkspur.rules.Call;
 import larkspur.rules.CallKey;
 import larkspur.rules.Transaction;
@@ -73,8 +74,10 @@ final class Reconciliation {
             return new Due(request);
         }
         if (ended) {
-            // An earlier void has released the hold, but doesn't say that the order was cancelled.
-            boolean unmarked = call.key().tries() > Ledger.TRIES_BEFORE_CANCELLING_VOID && !ledger.isCancelled();
+            // An earlier undo may have done the work, but doesn't say why the order has ended.
+            boolean unmarked = Mark.of(call.key().tries())
+                    .filter(mark -> !ledger.has(mark))
+                    .isPresent();
             return madeOrDue(ledger.undone(effect).filter(_ -> !unmarked), latest);
         }
         boolean overtaken = ledger.capture().isPresent() || (isHoldLive() && !latest.equals(request));
@@ -85,10 +88,14 @@ final class Reconciliation {
                         ledger.undone(effect).isEmpty() ? latest : request);
     }
 
-    /** An authorization from before this call's key is one that the step knows, and has had voided. */
+    /** A hold from before this call's key is one that the step knows, and has had voided. */
     private Finding authorization(Call call, CallRequest request) {
-        if (!confirmed && ledger.isCancelled()) {
-            return new Ended(ledger.isRenewalDeclined());
+        if (!confirmed && ledger.isUndoneByIntake()) {
+            return new Ended(ledger.isCalledOffByDecline());
+        }
+        if (ledger.isRejected(effect)) {
+            // The step may have given that key up unheard, but the customer may have been told since the copy.
+            return madeOrDue(ledger.latestAuthorization(), request);
         }
         boolean declined = !confirmed
                 && ledger.authorizationsSince(call.key()).outcome(effect).isPresent()
@@ -108,7 +115,7 @@ final class Reconciliation {
 
     private Finding warehouseCall(CallRequest request) {
         return ledger.isCalledOff()
-                ? new Ended(ledger.isRenewalDeclined())
+                ? new Ended(ledger.isCalledOffByDecline())
                 : madeOrDue(ledger.outcome(effect), request.withHoldUntil(ledger.holdExpiresAt()));
     }
 

@@ -5,6 +5,7 @@ import java.util.Optional;
 import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
+import larkspur.events.Mark;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FoundCalledOff;
@@ -64,14 +65,14 @@ public final class StepWork {
     }
 
     /**
-     * The same, but the provider gets an undo even if there is nothing to undo. A restore may forget the cancellation, and a look-up
-     * then finds this mark of it.
+     * The same for an order that intake has called off. A restore may forget that, so the undo bears a {@link Mark}.
+     *
+     * @param always whether the provider gets an undo even if there is nothing to undo
      */
-    public void cancel() {
-        if (step.rules.effect().undo == Operation.VOID) {
-            step.tries = step.tries.atLeast(Operation.VOID, Ledger.TRIES_BEFORE_CANCELLING_VOID);
-        }
-        new Undoing(step).end(true);
+    public void callOff(boolean declined, boolean always) {
+        step.tries = step.tries.atLeast(
+                step.rules.effect().undo, Mark.ofCallingOff(declined).triesBefore());
+        new Undoing(step).end(always);
     }
 
     void start(CallRequest request) {
@@ -104,7 +105,7 @@ public final class StepWork {
                             "the hold was gone before its capture, and the card was declined when it was authorized again");
                 } else {
                     step.remove();
-                    step.publish(step.replay, event);
+                    publishOutcome(event);
                 }
             }
             case StepRules.Undone _ -> new Undoing(step).undone(call, true);
@@ -122,9 +123,12 @@ public final class StepWork {
         if (step.hold.confirmed()) {
             capture(request.amount(), request.currency());
         } else {
-            step.tx.publish(
-                    new Message(step.subject, step.replay, step.behind || step.hold.warehouseUnchecked(), event));
+            publishOutcome(event);
         }
+    }
+
+    private void publishOutcome(OrderEvent event) {
+        step.tx.publish(new Message(step.subject, step.replay, step.behind || step.hold.warehouseUnchecked(), event));
     }
 
     /** Returns the call if it is still to be made. */

@@ -1,6 +1,6 @@
 package larkspur.step;
 
-import larkspur.events.Ledger;
+import larkspur.events.Mark;
 import larkspur.events.Operation;
 import larkspur.rules.Call;
 import larkspur.rules.CallKey;
@@ -47,11 +47,11 @@ record Undoing(OpenStep step) {
                 : current.refused() != null && step.hasEnded();
         if (waits && step.hold.confirmed()) {
             // The money may be collected by other means, so no replay after a restore must charge the card.
-            step.tries = step.tries.atLeast(Operation.VOID, Ledger.TRIES_BEFORE_DISMISSING_VOID);
+            step.tries = step.tries.atLeast(Operation.VOID, Mark.DISMISSED.triesBefore());
             mark();
         } else if (waits) {
             if (step.isIn(Phase.FOLLOWING_UP)) {
-                step.rules.dismissed().ifPresent(event -> step.publish(step.replay, event));
+                step.rules.dismissed(isDeclined()).ifPresent(event -> step.publish(step.replay, event));
             }
             step.remove();
         }
@@ -103,14 +103,18 @@ record Undoing(OpenStep step) {
         } else if (current.phase() == Phase.MARKING) {
             step.remove();
         } else {
-            // A void that was under way before the cancellation is no mark of it.
-            boolean unmarked = step.tries.undo() >= Ledger.TRIES_BEFORE_CANCELLING_VOID
-                    && undo.key().tries() <= Ledger.TRIES_BEFORE_CANCELLING_VOID;
+            // An undo that was under way before the cancellation is no mark of it.
+            boolean unmarked = Mark.of(step.tries.undo() + 1).isPresent()
+                    && Mark.of(undo.key().tries()).isEmpty();
             finishUndo(unmarked, Math.max(step.replay, current.endedInReplay()));
         }
     }
 
+    private boolean isDeclined() {
+        return Mark.DECLINED.isOn(step.tries.undo() + 1);
+    }
+
     private void announceUndone(int inReplay) {
-        step.rules.undone().ifPresent(event -> step.publish(inReplay, event));
+        step.rules.undone(isDeclined()).ifPresent(event -> step.publish(inReplay, event));
     }
 }

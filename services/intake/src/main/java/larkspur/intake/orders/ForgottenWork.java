@@ -24,13 +24,15 @@ final class ForgottenWork {
 
     /** A decline under a key that payment gave up in doubt is one that nobody heard, and it ends nothing. */
     Ledger withoutUnheardDeclines() {
-        if (!order.isRenewing() && order.step != Step.PAYMENT) {
+        if ((!order.isRenewing() && order.step != Step.PAYMENT) || ledger.isUndoneByIntake()) {
             return ledger;
         }
-        if (nextTry() != 0) {
-            return ledger.withoutDeclinesBefore(nextKey());
-        }
-        return ledger.isCancelled() ? ledger : ledger.withoutDeclines();
+        return nextTry() != 0 ? ledger.withoutDeclinesBefore(nextKey()) : ledger.withoutDeclines();
+    }
+
+    /** The same, but a decline stays unless it is certain that nobody heard it. */
+    Ledger withDeclinesThatMayBeHeard() {
+        return nextTry() == 0 ? ledger : withoutUnheardDeclines();
     }
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */

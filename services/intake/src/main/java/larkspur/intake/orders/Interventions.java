@@ -64,6 +64,9 @@ public final class Interventions {
         if (order.state().unverified && !order.state().isKnownUncharged()) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
+        if (order.state().mayHaveBeenRejected()) {
+            return Optional.of(Refusal.TURNED_DOWN);
+        }
         cancel(order);
         return Optional.empty();
     }
@@ -89,6 +92,6 @@ public final class Interventions {
             }
             ending.accept(state);
         });
-        work.publish(new OrderCancelled());
+        work.publish(new OrderCancelled(order.state().status == Status.REJECTED));
     }
 }

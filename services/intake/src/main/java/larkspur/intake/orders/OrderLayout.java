@@ -75,7 +75,10 @@ enum OrderLayout implements Layout<OrderState> {
         writeAll(order.letters, Letter::toByteString, record);
         writeAll(stepsAfterRenewal(order), Letter::toByteString, record);
         writeAll(eventsAfterRenewal(order), Function.identity(), record);
-        record.number(order.changedIn).number(order.unchargedIn).flag(order.countsOnPayment);
+        record.number(order.changedIn)
+                .number(order.unchargedIn)
+                .flag(order.countsOnPayment)
+                .number(order.foundEnding.getNumber());
     }
 
     @Override
@@ -120,6 +123,7 @@ enum OrderLayout implements Layout<OrderState> {
             order.changedIn = record.count();
             order.unchargedIn = record.count();
             order.countsOnPayment = record.flag();
+            order.foundEnding = OrderRow.Ending.forNumber(record.count());
         }
         return order;
     }
@@ -174,6 +178,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.changedIn = row.getChangedIn();
         order.unchargedIn = open.getUnchargedIn();
         order.countsOnPayment = open.getCountsOnPayment();
+        order.foundEnding = open.getFoundEnding();
         loadRenewal(order, open.getAfterRenewalList(), open.getEventsAfterRenewalList());
         return order;
     }
@@ -222,6 +227,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .setWarnedOfVoid(order.warnedOfVoid)
                     .setUnchargedIn(order.unchargedIn)
                     .setCountsOnPayment(order.countsOnPayment)
+                    .setFoundEnding(order.foundEnding)
                     .addAllAfterRenewal(stepsAfterRenewal(order))
                     .addAllEventsAfterRenewal(eventsAfterRenewal(order)));
         }

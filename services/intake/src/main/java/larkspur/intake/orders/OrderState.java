@@ -7,6 +7,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs.Tally;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,9 @@ final class OrderState implements Cloneable {
     /** The providers had done something for it that a cold start may have made the steps forget. */
     boolean reconciled;
 
+    /** What its latest look-up says of an ending that intake doesn't know. */
+    Ending foundEnding = Ending.NO_ENDING;
+
     /** Its own step parked it, and had no call that may have taken effect. */
     boolean parkedClean;
 
@@ -115,6 +119,11 @@ final class OrderState implements Cloneable {
     /** Its money is where it will stay. It may still get a dead letter, but readers see nothing of that. */
     boolean isSettled() {
         return isFinal() && (status == Status.CONFIRMED ? charge == Charge.CHARGED : hold == Hold.NONE);
+    }
+
+    /** A restore may have forgotten that its customer was told so. */
+    boolean mayHaveBeenRejected() {
+        return foundEnding == Ending.STEP_REJECTED || foundEnding == Ending.RENEWAL_DECLINED;
     }
 
     boolean isRenewing() {
@@ -164,6 +173,7 @@ final class OrderState implements Cloneable {
         renewal = null;
         unchargedIn = 0;
         reconciled = false;
+        foundEnding = Ending.NO_ENDING;
         parkedClean = false;
         parkedBeforeTry = 0;
         mayRenew = false;

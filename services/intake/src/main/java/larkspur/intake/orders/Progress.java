@@ -28,6 +28,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Message;
@@ -68,12 +69,16 @@ public final class Progress {
         reactions.on(ShipmentBooked.class, Bookings::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
-        on(FoundCalledOff.class, (order, found) -> calledOff(order, found.declined()));
-        on(PaymentDeclined.class, (order, _) -> declined(order));
-        on(OutOfStock.class, (order, _) -> reject(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
-        on(
+        on(FoundCalledOff.class, (order, found) -> Rejections.calledOff(order, found.declined()));
+        reactions.on(
+                PaymentDeclined.class,
+                (work, _) -> Rejections.turnedDown(work, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED));
+        reactions.on(
+                OutOfStock.class,
+                (work, _) -> Rejections.turnedDown(work, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
+        reactions.on(
                 Undeliverable.class,
-                (order, _) -> reject(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
+                (work, _) -> Rejections.turnedDown(work, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
         onFresh(StepDelayed.class, Progress::delayed);
         reactions.on(StepParked.class, Progress::parked);
         reactions.on(FollowUpParked.class, Progress::followUpParked);
@@ -112,17 +117,15 @@ public final class Progress {
         }
     }
 
-    /** The providers show that the order has ended. */
-    static void calledOff(StoredOrder order, boolean renewalDeclined) {
-        if (order.state().isFinal()) {
-            return;
-        }
-        order.change(state -> state.reconciled = true);
-        if (renewalDeclined) {
-            renewalDeclined(order);
-        } else {
-            Interventions.cancel(order);
-        }
+    /** Keeps a step's news for a replay. */
+    static void parkNews(StoredOrder order, Message news, Step step, Reason reason, String error) {
+        order.tx().park(news);
+        order.change(state -> {
+            DeadLetters.file(order, state, Step.DONE, reason, error, false);
+            reach(order, state, step);
+            stick(order, state, reason);
+        });
+        Reconciler.checkUntilAnswered(order);
     }
 
     private <E extends OrderEvent> void on(Class<E> type, BiConsumer<StoredOrder, E> handler) {
@@ -176,38 +179,6 @@ public final class Progress {
         });
     }
 
-    private static void declined(StoredOrder order) {
-        if (order.state().isRenewing()) {
-            renewalDeclined(order);
-        } else {
-            reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED);
-        }
-    }
-
-    /** Unlike a first decline, this one leaves goods to be released and perhaps a booking to be undone. */
-    private static void renewalDeclined(StoredOrder order) {
-        Interventions.callOff(order, state -> {
-            History.add(state, Step.PAYMENT, Outcome.DECLINED, order.age());
-            state.status = Status.REJECTED;
-            state.reason = Reason.PAYMENT_DECLINED;
-            state.hold = Hold.NONE;
-        });
-    }
-
-    private static void reject(StoredOrder order, Step step, Outcome outcome, Reason reason) {
-        if (order.state().isFinal()) {
-            return;
-        }
-        order.change(state -> {
-            History.stepEnded(state, step, outcome, order.age());
-            state.status = Status.REJECTED;
-            state.reason = reason;
-            if (step == Step.PAYMENT) {
-                state.hold = Hold.NONE;
-            }
-        });
-    }
-
     private static void holdReleased(StoredOrder order) {
         if (order.state().hold != Hold.NONE) {
             order.change(state -> {
@@ -257,6 +228,10 @@ public final class Progress {
             } else if (parked.step() == state.step) {
                 state.parkedClean = parked.clean();
                 state.parkedBeforeTry = nextTry;
+            }
+            if (!work.reconcile() && state.mayHaveBeenRejected()) {
+                // The step has seen the ledger, and would have taken up a rejection from before the restore.
+                state.foundEnding = Ending.NO_ENDING;
             }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;

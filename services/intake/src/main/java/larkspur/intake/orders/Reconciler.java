@@ -1,5 +1,6 @@
 package larkspur.intake.orders;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -15,10 +16,12 @@ import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
+import larkspur.rules.Caller;
 import larkspur.rules.Message;
 import larkspur.rules.Service;
 import larkspur.rules.Transaction;
@@ -26,7 +29,7 @@ import larkspur.rules.Transaction;
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
  * as unknown, and takes no operator's command, until the providers have been asked about it. Either provider alone can show that
- * it is uncharged, which is enough for a replay or a cancellation.
+ * it is uncharged, which is enough for a replay.
  *
  * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
  * somebody reads it. One that waits for an operator is looked up anyway, as it may have been replayed or cancelled since the copy.
@@ -38,6 +41,11 @@ public final class Reconciler {
 
     /** Long enough for a partial look-up to be answered too. */
     private static final long SWEEP_PATIENCE_MILLIS = 3000;
+
+    /** An event is deferred for between half a second and a second. */
+    private static final Duration MEAN_DEFERRAL = Duration.ofMillis(750);
+
+    private static final long MOST_DEFERRALS = Caller.LOOK_UP_PATIENCE.dividedBy(MEAN_DEFERRAL);
 
     private Reconciler() {}
 
@@ -58,7 +66,7 @@ public final class Reconciler {
         if (!state.isMoving() || state.isRenewing()) {
             return false;
         }
-        if (doubtsCharge(order) && news.envelope().getDeferrals() < Bookings.MOST_DEFERRALS) {
+        if (doubtsCharge(order) && news.envelope().getDeferrals() < MOST_DEFERRALS) {
             check(order);
             order.tx().defer(news);
             return true;
@@ -75,8 +83,9 @@ public final class Reconciler {
         if (order.state().letters.isEmpty() || !check(order)) {
             return false;
         }
-        // The steps look the order up themselves before they capture or undo.
-        return order.state().isFinal() ? verb != Verb.REPLAY : doubtsCharge(order);
+        // A replay's steps look the order up themselves. Any other command is final, and either provider may know of
+        // another ending.
+        return verb != Verb.REPLAY || doubtsCharge(order);
     }
 
     /** Returns whether the order is behind, in which case it now says so and is being looked up. */
@@ -189,6 +198,7 @@ public final class Reconciler {
         ForgottenWork forgotten =
                 new ForgottenWork(order.state(), shown, order.tx().providerMillis());
         Ledger ledger = stuck ? forgotten.withoutUnheardDeclines() : shown;
+        Ending ending = endingIn(stuck ? forgotten.withDeclinesThatMayBeHeard() : shown);
         boolean voidIsNews = forgotten.showsVoid();
         boolean replayed = order.state().isFinal()
                 ? order.state().charge != Charge.CHARGED && ledger.capture().isPresent()
@@ -201,6 +211,7 @@ public final class Reconciler {
             if (stuck && state.hold == Hold.NONE && ledger.hasUnreversedHold()) {
                 state.hold = Hold.UNKNOWN;
             }
+            state.foundEnding = ending;
             state.reconciled |= !ledger.verdicts().isEmpty();
             if (!state.isFinal() && state.step != Step.PAYMENT) {
                 // The hold of an order that has been called off is as good as voided.
@@ -210,12 +221,41 @@ public final class Reconciler {
             }
         });
         if (stuck && ledger.isCalledOff()) {
-            Progress.calledOff(order, ledger.isRenewalDeclined());
+            Rejections.calledOff(order, ledger.isCalledOffByDecline());
         } else if (replayed) {
             Replays.replay(order, false);
         } else if (stuck && voidIsNews) {
             warnOfVoid(order);
         }
+    }
+
+    private static Ending endingIn(Ledger ledger) {
+        if (ledger.isCalledOff()) {
+            return ledger.isCalledOffByDecline() ? Ending.RENEWAL_DECLINED : Ending.ENDED_CANCELLED;
+        }
+        return ledger.isTurnedDown() ? Ending.STEP_REJECTED : Ending.NO_ENDING;
+    }
+
+    /**
+     * Sets news that would end the order aside until the order has been looked up, and parks it if that takes too long.
+     *
+     * @param step the one whose news it is
+     */
+    static void awaitLookUp(StoredOrder order, Message news, Step step) {
+        if (news.envelope().getDeferrals() >= MOST_DEFERRALS) {
+            Progress.parkNews(
+                    order,
+                    news,
+                    step,
+                    Reason.PROCESSING_ERROR,
+                    "after a restart of its shard, the providers gave no usable answer to its look-up");
+            return;
+        }
+        if (order.state().step.getNumber() < step.getNumber()) {
+            order.change(state -> Progress.reach(order, state, step));
+        }
+        check(order);
+        order.tx().defer(news);
     }
 
     static boolean isBehind(StoredOrder order) {

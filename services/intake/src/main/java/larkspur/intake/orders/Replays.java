@@ -16,6 +16,7 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
@@ -48,9 +49,11 @@ final class Replays {
             }
         }
         boolean mayRenew = stuck && asked && !order.state().isRenewing();
-        // If it has not been looked up, it may have been cancelled since its copy. A step finds that out before it
-        // asks.
-        boolean renew = mayRenew && !Reconciler.isBehind(order) && needsRenewal(order, letters.values(), own);
+        // It may have ended since its copy. A step finds that out before it asks for a hold.
+        boolean renew = mayRenew
+                && !Reconciler.isBehind(order)
+                && order.state().foundEnding != Ending.STEP_REJECTED
+                && needsRenewal(order, letters.values(), own);
         order.change(state -> {
             DeadLetters.removeAll(order, state);
             if (!state.isSettled()) {

@@ -1,0 +1,67 @@
+package larkspur.intake.orders;
+
+import java.util.Objects;
+import larkspur.events.OrderWork;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Ending;
+import larkspur.intake.v1.Status;
+
+/** Decides what the news that a provider has turned an order down does: it rejects the order, unless that had another ending before a restore. */
+final class Rejections {
+    private Rejections() {}
+
+    /** The order may have been cancelled since its copy, and the mark of that be at a provider which the step has not asked. */
+    static void turnedDown(OrderWork work, Step step, Outcome outcome, Reason reason) {
+        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
+        Ending found = order.state().foundEnding;
+        if (order.state().isFinal()) {
+            return;
+        }
+        if (work.reconcile() && Reconciler.isBehind(order)) {
+            Reconciler.awaitLookUp(order, Objects.requireNonNull(work.cause()), step);
+        } else if (found == Ending.ENDED_CANCELLED) {
+            calledOff(order, false);
+        } else if (step == Step.PAYMENT && (order.state().isRenewing() || found == Ending.RENEWAL_DECLINED)) {
+            renewalDeclined(order);
+        } else {
+            reject(order, step, outcome, reason);
+        }
+    }
+
+    /** The providers show that the order has ended. */
+    static void calledOff(StoredOrder order, boolean renewalDeclined) {
+        if (order.state().isFinal()) {
+            return;
+        }
+        order.change(state -> state.reconciled = true);
+        if (renewalDeclined) {
+            renewalDeclined(order);
+        } else {
+            Interventions.cancel(order);
+        }
+    }
+
+    /** Unlike a first decline, this one leaves goods to be released and perhaps a booking to be undone. */
+    private static void renewalDeclined(StoredOrder order) {
+        Interventions.callOff(order, state -> {
+            History.add(state, Step.PAYMENT, Outcome.DECLINED, order.age());
+            state.status = Status.REJECTED;
+            state.reason = Reason.PAYMENT_DECLINED;
+            state.hold = Hold.NONE;
+        });
+    }
+
+    private static void reject(StoredOrder order, Step step, Outcome outcome, Reason reason) {
+        order.change(state -> {
+            History.stepEnded(state, step, outcome, order.age());
+            state.status = Status.REJECTED;
+            state.reason = reason;
+            if (step == Step.PAYMENT) {
+                state.hold = Hold.NONE;
+            }
+        });
+    }
+}
