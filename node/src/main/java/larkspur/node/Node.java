@@ -20,7 +20,7 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
-import larkspur.providers.ProviderClock;
+import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
 import larkspur.saga.Participant;
@@ -60,7 +60,7 @@ public record Node(
             Optional<Archive.Setup> archiveSetup,
             Feed.Setup feedSetup) {
         ClusterSettings settings = own.cluster();
-        ProviderClock paymentClock = new ProviderClock(world.loop(), world.wallClock());
+        PaymentClocks clocks = new PaymentClocks(world.loop(), world.wallClock(), paymentRegions, warehouseRegions);
         Directory directory = new Directory(
                 settings.founding(),
                 new Resident(
@@ -79,8 +79,7 @@ public record Node(
         }
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
-        RegionGates payment =
-                new RegionGates(paymentClock.watch(paymentRegions), settings.shards(), settings.callTimeout(), newGate);
+        RegionGates payment = new RegionGates(clocks.regions(), settings.shards(), settings.callTimeout(), newGate);
         RegionGates warehouse = new RegionGates(warehouseRegions, settings.shards(), settings.callTimeout(), newGate);
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
@@ -99,7 +98,7 @@ public record Node(
                 own.poisonCustomer()
                         .map(customer -> poisoned(world, customer))
                         .orElse(world)
-                        .withProviderClock(paymentClock),
+                        .withProviderTime(clocks),
                 stores,
                 placement,
                 shard -> participants(intake, payment.of(shard), warehouse.of(shard), settings.retryBudget()));

@@ -397,8 +397,13 @@ final class RulesBench {
         public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
 
         @Override
-        public long providerMillis() {
+        public long providerMillis(Subject subject) {
             return wallMillis;
+        }
+
+        @Override
+        public boolean knowsProviderTime(Subject subject) {
+            return true;
         }
 
         @Override

@@ -2,10 +2,10 @@ package larkspur.providers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 import larkspur.testkit.Simulation;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
@@ -14,11 +14,13 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProviderClockTest {
     private static final String DATE = "Tue, 12 Jan 2027 09:30:00 GMT";
     private static final Instant DATED = Instant.parse("2027-01-12T09:30:00Z");
+    private static final ByteString FIRST_BUCKET = ByteString.fromHex("0000");
+    private static final ByteString LAST_BUCKET = ByteString.fromHex("ffff");
+    private static final HttpClient SILENT = (_, _, _) -> {};
 
     private final Simulation simulation = new Simulation(1);
     private Instant own = DATED.plusMillis(400);
@@ -76,31 +78,34 @@ class ProviderClockTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"08:", "10:"})
-    void oneRegionsWrongClockDoesNotOutvoteAnotherAndTheNodes(String hour) {
-        hearRegions(DATE, DATE.replace("09:", hour));
+    @ValueSource(ints = {-1, 1})
+    void eachOrderHasTheTimeOfItsOwnRegion(int hours) {
+        String odd = DATE.replace("09:", hours < 0 ? "08:" : "10:");
+        var clocks = new PaymentClocks(simulation.loop(), () -> own, List.of(dated(DATE), dated(odd)), List.of(SILENT));
 
-        assertThat(clock.instant()).isEqualTo(own);
+        assertThat(clocks.millis(FIRST_BUCKET)).isEqualTo(own.toEpochMilli());
+        assertThat(clocks.millis(LAST_BUCKET))
+                .isEqualTo(DATED.plusSeconds(3600L * hours).toEpochMilli());
     }
 
-    /** There is one time for all regions, so the holds of one of these two are judged an hour off. */
     @Test
-    @ExpectedToFail(
-            value = "The holds of a region whose clock differs from the others' are judged by the wrong one",
-            withExceptions = AssertionError.class)
-    void theTimeIsNotBehindAnyRegions() {
-        hearRegions(DATE, DATE.replace("09:", "10:"));
+    void theWarehouseGivesAnEstimateForARegionThatIsSilent() {
+        own = own.plusSeconds(3600);
+        var clocks =
+                new PaymentClocks(simulation.loop(), () -> own, List.of(dated(DATE), SILENT), List.of(dated(DATE)));
 
-        assertThat(clock.instant()).isAfterOrEqualTo(DATED.plusSeconds(3600));
+        assertThat(clocks.isChecked(FIRST_BUCKET)).isTrue();
+        assertThat(clocks.isChecked(LAST_BUCKET)).isFalse();
+        assertThat(clocks.millis(LAST_BUCKET)).isEqualTo(DATED.toEpochMilli());
     }
 
-    private void hearRegions(String... dates) {
-        List<HttpClient> regions = Stream.of(dates)
-                .<HttpClient>map(date ->
-                        (_, _, then) -> then.accept(new HttpResponse(200, Headers.of("date", date), new byte[0])))
-                .toList();
-        clock.watch(regions)
-                .forEach(region -> region.send(HttpRequest.get("/", Headers.NONE), Duration.ofSeconds(1), _ -> {}));
+    /** Some proxies give every answer an age, and calls wait until the clock has been checked. */
+    @Test
+    void theAnswerToALookUpChecksItWhateverItsHeaders() {
+        clock.watch(answering(200, Headers.of("age", "0")))
+                .send(HttpRequest.post("/v1/lookup", Headers.NONE, new byte[0]), Duration.ofSeconds(1), _ -> {});
+
+        assertThat(clock.isChecked()).isTrue();
     }
 
     private void answer(String date) {
@@ -108,14 +113,15 @@ class ProviderClockTest {
     }
 
     private void answer(int status, Headers headers) {
-        HttpClient provider = (_, _, then) -> then.accept(new HttpResponse(status, headers, new byte[0]));
-        // It answers only this one call, and not the clock's own probes.
-        HttpRequest call = HttpRequest.get("/", Headers.NONE);
-        HttpClient once = (request, timeout, then) -> {
-            if (request.path().equals(call.path())) {
-                provider.send(request, timeout, then);
-            }
-        };
-        clock.watch(List.of(once)).getFirst().send(call, Duration.ofSeconds(1), _ -> {});
+        clock.watch(answering(status, headers))
+                .send(HttpRequest.get("/", Headers.NONE), Duration.ofSeconds(1), _ -> {});
+    }
+
+    private static HttpClient dated(String date) {
+        return answering(200, Headers.of("date", date));
+    }
+
+    private static HttpClient answering(int status, Headers headers) {
+        return (_, _, then) -> then.accept(new HttpResponse(status, headers, new byte[0]));
     }
 }

@@ -77,8 +77,11 @@ public interface Transaction extends Rows {
     /** The time of day in milliseconds since 1970, for people to read. It can jump either way. */
     long wallMillis();
 
-    /** The time by the clock of the provider that sets expiries, which are compared with this alone. It may be a second behind. */
-    long providerMillis();
+    /** The time by the clock of the provider that sets the subject's expiries, which are compared with this alone. It may be a second behind. */
+    long providerMillis(Subject subject);
+
+    /** False until that provider has answered this node. Its time is then an estimate, on which nothing may be decided. */
+    boolean knowsProviderTime(Subject subject);
 
     /** How long the store has had a leader. It never runs fast, and slips back a few seconds at most when the leader changes. */
     long elapsedMillis();

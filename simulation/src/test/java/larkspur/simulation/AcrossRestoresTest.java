@@ -41,11 +41,17 @@ class AcrossRestoresTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "until payment has answered, a version is the leader's time of day",
-            withExceptions = AssertionError.class)
     void norDoesItWhilePaymentIsSilent() {
         assertThat(versionsAcrossAClockStep("hang authorize", "hang capture", "hang void", "hang lookup"))
+                .isSorted();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "until a provider has answered, a version is the leader's time of day",
+            withExceptions = AssertionError.class)
+    void norWhileBothProvidersAre() {
+        assertThat(versionsAcrossAClockStep("hang authorize", "hang reserve", "hang lookup"))
                 .isSorted();
     }
 

@@ -1,16 +1,19 @@
 package larkspur.simulation;
 
+import static java.time.format.DateTimeFormatter.RFC_1123_DATE_TIME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UncheckedClockTest {
     @Test
@@ -42,9 +45,6 @@ class UncheckedClockTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A node goes by its own time of day until payment has answered it",
-            withExceptions = AssertionError.class)
     void aNodeThatIsAheadAndStartsWhilePaymentIsSilentGivesUpNoHold() {
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':1800}");
@@ -62,5 +62,85 @@ class UncheckedClockTest {
             shop.world.fleet.stepClock(0, -1);
             shop.heal();
         });
+    }
+
+    /** The warehouse is back, ignores deadlines, and gives no date. */
+    @Test
+    void oneThatIsBehindBooksNothingOnAHoldThatHasEnded() {
+        Plant heedless = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, callback) -> {
+                    String key = request.headers().get("idempotency-key");
+                    Headers rest = key == null ? request.headers() : Headers.of("idempotency-key", key);
+                    client.send(
+                            HttpRequest.of(request.method(), request.target(), rest, request.body()),
+                            timeout,
+                            result -> callback.accept(
+                                    result instanceof HttpResponse answer
+                                                    && request.path().matches("/v1/(reserve|book)")
+                                            ? new HttpResponse(answer.status(), Headers.NONE, answer.body())
+                                            : result));
+                };
+            }
+        };
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), heedless, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':40}");
+            shop.fail("refuse book");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            restartBehindWithPaymentSilent(shop);
+            shop.idle(40);
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
+            shop.idle(70);
+            assertThat(shop.executed()).doesNotContain("book");
+
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.read(order).getReason()).isEqualTo("hold_expired");
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+        });
+    }
+
+    /** A gateway dates payment's answers, and its clock is an hour behind the one that ends the holds. */
+    @Test
+    void aDateThatIsBehindGetsNothingBookedAtAWarehouseThatKeepsDeadlines() {
+        Plant lagging = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                String date =
+                        RFC_1123_DATE_TIME.format(Story.START.minusSeconds(3600).atOffset(ZoneOffset.UTC));
+                return (request, timeout, callback) -> client.send(
+                        request,
+                        timeout,
+                        result -> callback.accept(
+                                result instanceof HttpResponse answer
+                                        ? new HttpResponse(answer.status(), Headers.of("date", date), answer.body())
+                                        : result));
+            }
+        };
+        List<String> executed = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 2), lagging, shop -> {
+                    shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':30}");
+                    shop.fail("refuse book");
+                    shop.place(1);
+                    shop.idle(35);
+                    shop.heal();
+                    shop.idle(70);
+                    return shop.executed();
+                });
+
+        assertThat(executed).containsExactly("authorize", "reserve");
+    }
+
+    /** One at a time, so that it is no cold start. */
+    private static void restartBehindWithPaymentSilent(Shop shop) {
+        shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'hang'}]");
+        for (int node : shop.world.plan.founders()) {
+            shop.world.fleet.stepClock(node, -1);
+            shop.world.fleet.cluster().kill(node);
+            shop.world.fleet.startIfDead(node);
+            shop.awaitNodes();
+        }
     }
 }

@@ -81,7 +81,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         stage = Stage.WAITING;
         if (store.elapsedMillis() - preparedMillis > TOO_OLD_MILLIS) {
             leave(Result.UNUSED, () -> dispatcher.putBack(task));
-        } else if (dispatcher.needsReconciling(task.call)) {
+        } else if (dispatcher.needsReconciling(task)) {
             lookUp.run(task.subject, this::lookUpOwn);
         } else if (task.call.inDoubt()) {
             dispatcher.inherited().await(task.place.number(), this::resolve);

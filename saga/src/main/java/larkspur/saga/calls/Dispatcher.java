@@ -158,17 +158,19 @@ public final class Dispatcher {
         return inherited;
     }
 
-    boolean needsReconciling(Call call) {
-        return call.incarnation() != store.header().incarnation();
+    /** A deadline can't be judged until this node knows the provider's time, and the look-up's answer brings that. */
+    boolean needsReconciling(Task task) {
+        return task.call.incarnation() != store.header().incarnation()
+                || (task.call.deadline() != 0 && !store.world().providerTime().isChecked(task.subject.key()));
     }
 
     /** A call that needs reconciling may have succeeded long ago, and one in doubt may yet. Neither expires before that is known. */
     boolean hasExpired(Task task) {
         Call call = task.call;
         return call.deadline() != 0
-                && call.deadline() <= store.world().providerClock().millis()
+                && call.deadline() <= store.world().providerTime().millis(task.subject.key())
                 && !call.inDoubt()
-                && !needsReconciling(call);
+                && !needsReconciling(task);
     }
 
     void answered(Call call) {
@@ -263,7 +265,7 @@ public final class Dispatcher {
         if (task.unusableSince == 0) {
             task.unusableSince = store.elapsedMillis();
         }
-        return (!isForward(task.call) || needsReconciling(task.call))
+        return (!isForward(task.call) || needsReconciling(task))
                 && store.elapsedMillis() - task.unusableSince >= Caller.LOOK_UP_PATIENCE.toMillis();
     }
 
@@ -276,7 +278,7 @@ public final class Dispatcher {
         String error = task.error.isEmpty() ? "not tried: the provider was down throughout" : task.error;
         return store.attempt(tx -> {
                     Slot subject = store.slots().current(task.subject);
-                    if (failingElsewhere && needsReconciling(task.call)) {
+                    if (failingElsewhere && needsReconciling(task)) {
                         caller.onAbandonedElsewhere(tx, subject, task.call, error);
                     } else {
                         caller.onAbandoned(tx, subject, task.call, error);
@@ -385,7 +387,7 @@ public final class Dispatcher {
         Optional<Duration> hopelessElsewhere = failingElsewhere ? LookUp.lastFoundHopeless(ledgers) : Optional.empty();
         Predicate<Task> over = task -> hasExpired(task)
                 || (hopelessElsewhere.isPresent()
-                        && needsReconciling(task.call)
+                        && needsReconciling(task)
                         && wasSpent(task, hopelessElsewhere.get().toMillis()))
                 || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         boolean any = false;
@@ -405,7 +407,7 @@ public final class Dispatcher {
 
     /** The outage that a call knew before a cold start may have ended at a time which a restore has forgotten. */
     private long spentMillis(Task task) {
-        return needsReconciling(task.call)
+        return needsReconciling(task)
                 ? Math.min(failingMillis(task), store.elapsedMillis() - beganMillis)
                 : failingMillis(task);
     }
@@ -439,7 +441,7 @@ public final class Dispatcher {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.
-        LookUp lookUp = isForward(call) && needsReconciling(call)
+        LookUp lookUp = isForward(call) && needsReconciling(task)
                 ? LookUp.tryAcquire(ledgers, queue.lane(), task.throttles)
                 : LookUp.NOWHERE;
         if (lookUp == null) {

@@ -253,8 +253,13 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
-    public long providerMillis() {
-        return store.world().providerClock().millis();
+    public long providerMillis(Subject subject) {
+        return store.world().providerTime().millis(subject.key());
+    }
+
+    @Override
+    public boolean knowsProviderTime(Subject subject) {
+        return store.world().providerTime().isChecked(subject.key());
     }
 
     @Override

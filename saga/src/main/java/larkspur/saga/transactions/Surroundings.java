@@ -17,7 +17,7 @@ public record Surroundings(
         RandomGenerator random,
         MemoryBudget budget,
         Drill drill,
-        InstantSource providerClock) {
+        ProviderTime providerTime) {
     /** With a provider whose clock is this node's. */
     public Surroundings(
             int node,
@@ -28,7 +28,7 @@ public record Surroundings(
             RandomGenerator random,
             MemoryBudget budget,
             Drill drill) {
-        this(node, loop, ticker, network, wallClock, random, budget, drill, wallClock);
+        this(node, loop, ticker, network, wallClock, random, budget, drill, _ -> wallClock.millis());
     }
 
     /** With the budget of the default heap, whatever this process has. */
@@ -46,10 +46,10 @@ public record Surroundings(
     }
 
     public Surroundings with(Drill other) {
-        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other, providerClock);
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other, providerTime);
     }
 
-    public Surroundings withProviderClock(InstantSource clock) {
-        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, drill, clock);
+    public Surroundings withProviderTime(ProviderTime time) {
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, drill, time);
     }
 }

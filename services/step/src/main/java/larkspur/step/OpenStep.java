@@ -92,11 +92,17 @@ final class OpenStep {
     }
 
     private long deadlineOf(CallRequest request) {
-        return request.holdExpiresAt() == 0 ? 0 : Holds.deadline(request.holdExpiresAt(), tx.providerMillis());
+        return request.holdExpiresAt() == 0 ? 0 : Holds.deadline(request.holdExpiresAt(), providerMillis());
+    }
+
+    long providerMillis() {
+        return tx.providerMillis(subject);
     }
 
     void submit(Call call) {
-        tx.call(subject, call.asOf(incarnation()));
+        // A deadline that rests on an estimate of the time is set again by a look-up.
+        boolean estimated = call.deadline() != 0 && !tx.knowsProviderTime(subject);
+        tx.call(subject, call.asOf(estimated ? 0 : incarnation()));
     }
 
     void publish(int inReplay, OrderEvent event) {

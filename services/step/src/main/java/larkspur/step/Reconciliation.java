@@ -9,7 +9,6 @@ import larkspur.events.Ledger.Effect;
 import larkspur.events.Mark;
 import larkspur.rules.Call;
 import larkspur.rules.CallKey;
-import larkspur.rules.Transaction;
 import larkspur.rules.v1.Verdict;
 
 /** Decides what becomes of a call when the providers may be ahead of the step that makes it. */
@@ -37,13 +36,12 @@ final class Reconciliation {
     private final int incarnation;
     private final boolean confirmed;
 
-    /** @param confirmed whether the step has heard that the order stands */
-    Reconciliation(Effect effect, Ledger ledger, Transaction tx, boolean confirmed) {
-        this.effect = effect;
-        this.confirmed = confirmed;
+    Reconciliation(OpenStep step, Ledger ledger) {
+        this.effect = step.rules.effect();
+        this.confirmed = step.hold.confirmed();
         this.ledger = ledger;
-        this.now = tx.providerMillis();
-        this.incarnation = tx.incarnation();
+        this.now = step.providerMillis();
+        this.incarnation = step.tx.incarnation();
     }
 
     /** @param ended whether the step has heard that the order has ended */

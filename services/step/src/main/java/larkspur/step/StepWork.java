@@ -87,7 +87,7 @@ public final class StepWork {
         Operation operation = Operation.of(call);
         CallRequest request = CallRequest.in(call);
         String answer = operation.word() + " was answered " + verdict.getResult();
-        switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step.tx.providerMillis())) {
+        switch (step.rules.outcome(operation.resultIn(verdict), verdict, request, step.providerMillis())) {
             case StepRules.Succeeded(OrderEvent event) -> {
                 if (step.existing().phase() == Phase.CALLING) {
                     made(call, event);
@@ -137,8 +137,7 @@ public final class StepWork {
         String id = ledger.order();
         Operation operation = Operation.of(call);
         boolean forward = operation == step.rules.effect().operation;
-        Reconciliation.Finding finding = new Reconciliation(step.rules.effect(), ledger, step.tx, step.hold.confirmed())
-                .of(call, step.hasEnded());
+        Reconciliation.Finding finding = new Reconciliation(step, ledger).of(call, step.hasEnded());
         // No key that the provider has seen may be used again. The forward count tells which of them this step
         // knows, so it is raised only by the forward call's own look-up.
         for (Verdict verdict : ledger.verdicts()) {

@@ -28,14 +28,15 @@ final class Bookings {
         // Fresh news may have overtaken payment's, and news that was set aside may be older than a renewal or a
         // look-up.
         boolean setAside = news.isOld() || news.isRepeated();
-        long expiresAt = setAside ? order.state().holdExpiresAt : booked.holdExpiresAt();
-        if (setAside && Reconciler.isBehind(order)) {
+        long expiresAt =
+                setAside && order.state().holdExpiresAt != 0 ? order.state().holdExpiresAt : booked.holdExpiresAt();
+        if ((setAside && Reconciler.isBehind(order)) || (expiresAt != 0 && !order.knowsProviderTime())) {
             Reconciler.awaitLookUp(order, news, Step.SHIPPING);
         } else if (Replays.mayRenew(order, expiresAt == Holds.GONE)
-                && Holds.needsRenewal(expiresAt, work.tx().providerMillis())) {
+                && Holds.needsRenewal(expiresAt, order.providerMillis())) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));
             Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
-        } else if (!Holds.hasExpired(expiresAt, work.tx().providerMillis())) {
+        } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
             confirm(order, booked);
         } else {
             order.change(state -> state.holdExpiresAt = expiresAt);

@@ -22,9 +22,7 @@ final class Overdue {
         OrderState state = order.state();
         long now = order.tx().wallMillis();
         return LongStream.of(
-                        state.hasHoldThatMayLapse()
-                                ? state.holdExpiresAt - order.tx().providerMillis()
-                                : 0,
+                        state.hasHoldThatMayLapse() ? state.holdExpiresAt - order.providerMillis() : 0,
                         state.nextAttemptAt - now,
                         state.isMoving() ? state.countedAt + LONGEST_SILENCE_MILLIS - now : 0)
                 .filter(millis -> millis > 0)
@@ -35,7 +33,7 @@ final class Overdue {
         OrderState state = order.state();
         Transaction tx = order.tx();
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
-        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, tx.providerMillis())) {
+        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
         if (Attempts.hasPassedNextAttempt(tx, state)) {

@@ -152,8 +152,7 @@ public final class Progress {
             if (state.hold == Hold.UNKNOWN && !state.isRenewing()) {
                 state.hold = Hold.HELD;
             }
-            if (state.step == Step.PAYMENT
-                    && !Holds.hasExpired(authorized.holdExpiresAt(), order.tx().providerMillis())) {
+            if (state.step == Step.PAYMENT && !Holds.hasExpired(authorized.holdExpiresAt(), order.providerMillis())) {
                 state.mayRenew = false;
             }
             // An expiry that is known already came from a renewal or a look-up, and is newer.

@@ -195,8 +195,7 @@ public final class Reconciler {
             return;
         }
         boolean stuck = order.state().status == Status.STUCK;
-        ForgottenWork forgotten =
-                new ForgottenWork(order.state(), shown, order.tx().providerMillis());
+        ForgottenWork forgotten = new ForgottenWork(order.state(), shown, order.providerMillis());
         Ledger ledger = stuck ? forgotten.withoutUnheardDeclines() : shown;
         Ending ending = endingIn(stuck ? forgotten.withDeclinesThatMayBeHeard() : shown);
         boolean voidIsNews = forgotten.showsVoid();
@@ -248,13 +247,16 @@ public final class Reconciler {
                     news,
                     step,
                     Reason.PROCESSING_ERROR,
-                    "after a restart of its shard, the providers gave no usable answer to its look-up");
+                    "after a restart, the providers gave no usable answer to its look-up");
             return;
         }
         if (order.state().step.getNumber() < step.getNumber()) {
             order.change(state -> Progress.reach(order, state, step));
         }
-        check(order);
+        if (!check(order)) {
+            // Its answer tells this node the provider's time.
+            order.tx().lookUp(order.subject(), order.state().version);
+        }
         order.tx().defer(news);
     }
 

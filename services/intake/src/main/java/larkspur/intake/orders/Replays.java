@@ -150,8 +150,12 @@ final class Replays {
         if (onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED)) {
             return true;
         }
+        // The step will have asked for the time before it calls, and has the hold renewed then.
+        if (!order.knowsProviderTime()) {
+            return false;
+        }
         long expiresAt = order.state().holdExpiresAt;
-        long now = order.tx().providerMillis();
+        long now = order.providerMillis();
         // A call in doubt may yet execute, so a hold that is still good stands until the booking is known.
         boolean inDoubt = !onHold.isEmpty() && !order.state().parkedClean;
         return inDoubt ? Holds.hasExpired(expiresAt, now) : Holds.needsRenewal(expiresAt, now);

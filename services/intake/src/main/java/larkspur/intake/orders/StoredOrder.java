@@ -121,6 +121,14 @@ public final class StoredOrder {
         return state.letters.size();
     }
 
+    long providerMillis() {
+        return tx.providerMillis(subject);
+    }
+
+    boolean knowsProviderTime() {
+        return tx.knowsProviderTime(subject);
+    }
+
     /** The time of day as the history counts it. */
     long age() {
         return Math.max(0, tx.wallMillis() - acceptedAt(ref(), state.stampAheadMillis));
@@ -173,7 +181,7 @@ public final class StoredOrder {
      * above the time, whole days are added, so that later cold starts still give higher versions.
      */
     private long versionAfterColdStart(long version) {
-        long now = tx.providerMillis();
+        long now = providerMillis();
         long lead = version - now;
         return lead < CLOCK_SLACK_MILLIS ? Math.max(version, now) : now + (lead / DAY_MILLIS + 1) * DAY_MILLIS;
     }

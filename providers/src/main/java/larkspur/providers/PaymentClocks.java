@@ -1,0 +1,74 @@
+package larkspur.providers;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.IntStream;
+import larkspur.events.Operation;
+import larkspur.events.OrderRef;
+import larkspur.platform.Buckets;
+import larkspur.platform.Loop;
+import larkspur.saga.transactions.ProviderTime;
+import larkspur.transport.HttpClient;
+
+/**
+ * The time by which each order's hold ends, which is that of its region of the payment provider. Until that region has answered, the
+ * warehouse's time is the estimate, since a node that has just started may not have had its clock set. For the loop's thread.
+ */
+public final class PaymentClocks implements ProviderTime {
+    private static final Duration FIRST_ASKING = Duration.ofSeconds(5);
+
+    private final Loop loop;
+    private final List<ProviderClock> clocks;
+    private final List<HttpClient> watched;
+    private final ProviderClock warehouseClock;
+
+    /** A node may have no calls to make, so this begins to probe the providers. */
+    public PaymentClocks(Loop loop, InstantSource own, List<HttpClient> payment, List<HttpClient> warehouse) {
+        this.loop = loop;
+        this.clocks = payment.stream().map(_ -> new ProviderClock(loop, own)).toList();
+        this.watched = IntStream.range(0, payment.size())
+                .mapToObj(region -> clocks.get(region).watch(payment.get(region)))
+                .toList();
+        this.warehouseClock = new ProviderClock(loop, own);
+        IntStream.range(0, payment.size()).forEach(region -> probeIfQuiet(region, 0));
+        probeUntilKnown(warehouse.stream().map(warehouseClock::watch).toList(), 0);
+    }
+
+    /** Payment's regions again. Their answers set the clocks. */
+    public List<HttpClient> regions() {
+        return watched;
+    }
+
+    @Override
+    public long millis(ByteString order) {
+        ProviderClock clock = clockOf(order);
+        return (clock.isChecked() || !warehouseClock.isChecked() ? clock : warehouseClock).millis();
+    }
+
+    @Override
+    public boolean isChecked(ByteString order) {
+        return clockOf(order).isChecked();
+    }
+
+    private ProviderClock clockOf(ByteString order) {
+        return clocks.get(Buckets.shardOf(new OrderRef(order).bucket(), clocks.size()));
+    }
+
+    private void probeIfQuiet(int region, long answersBefore) {
+        ProviderClock clock = clocks.get(region);
+        long answers = clock.answers();
+        if (answers == answersBefore) {
+            watched.get(region).send(HttpProvider.healthCheck(Operation.AUTHORIZE), FIRST_ASKING, _ -> {});
+        }
+        loop.schedule(clock.isChecked() ? ProviderClock.FRESH : FIRST_ASKING, () -> probeIfQuiet(region, answers));
+    }
+
+    private void probeUntilKnown(List<HttpClient> warehouse, int turn) {
+        if (!warehouseClock.isChecked() && !clocks.stream().allMatch(ProviderClock::isChecked)) {
+            warehouse.get(turn).send(HttpProvider.healthCheck(Operation.RESERVE), FIRST_ASKING, _ -> {});
+            loop.schedule(FIRST_ASKING, () -> probeUntilKnown(warehouse, (turn + 1) % warehouse.size()));
+        }
+    }
+}
