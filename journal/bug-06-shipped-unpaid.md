@@ -15,3 +15,9 @@ order whose ledger shows an attempt to capture.
 **What went wrong.** Once `ChoreographyTest` could refuse captures, one seed in 20,000 showed `charge: failed` on a charged card: the news of one replay's failure arrived after the next replay had begun. Such news now only files its letter.
 
 **Cost.** The token stays on disk for as long as the capture is owed. An order that an earlier release confirmed has no token left, and its letter says so.
+
+## An order that an earlier release confirmed
+
+No replay can pay for it. An authorization needs the payment token, and I looked for it in each place that such an order has. Payment's row dropped it at the confirmation, the call's row went with its verdict, and the outbox trims
+`OrderPlaced` once it is taken. Intake keeps only a digest, the archive and the feed have none by design, and a look-up returns keys and results. The providers' API has no way to authorize by an earlier key. Only an old part of the log may
+still have it, by chance. An operator's way to supply a new token would be a new feature. `IntakeTest.anOrderThatAnEarlierReleaseConfirmedIsPaidByAReplay` is expected to fail.

@@ -19,4 +19,22 @@ carries the hold's end as `Execute-Before`, a header, so that an adapter which c
 
 **Cost.** One header on two calls, and two probes a minute from an idle node.
 
-**What is left.** A warehouse that ignores the header can still execute a call that is later than the margin. The order is then stuck with its booking, and a replay pays for it. A node that has had no dated answer since it started has only its own clock.
+**What is left.** A warehouse that ignores the header can still execute a call that is later than the margin. The order is then stuck with its booking, and a replay pays for it.
+
+## Regions, and a node that has not heard payment
+
+Two gaps were [left open](bug-proxy-sets-the-clock.md): one time stood for all regions, and a node that started while payment was silent went by its own clock.
+
+**Fix.** Each order's time is that of its region (`PaymentClocks`). Until that region has answered, a call with a deadline counts as one that needs a look-up. The look-up's answer brings the time, and its budget, its back-off
+and its blame of payment were there already. News of a booking waits in the same way. What is only shown, a version after a cold start and the end of `held`, goes by the warehouse's `Date` meanwhile.
+
+**Wrong guess.** Sending the call unjudged, and leaving it to `Execute-Before`. That loses the margin, and everything at a warehouse that ignores the header.
+
+**Tests.** `UncheckedClockTest`, `ProviderClockTest`, and `AcrossRestoresTest.norDoesItWhilePaymentIsSilent`.
+
+**Cost.** A node that starts in a whole outage of payment reserves and books nothing until it ends, and its orders can get stuck. Each node probes every region and not one in turn, and the warehouse once at its start.
+
+**A lead that did not hold.** A `Date` that is an hour behind `expires_at` gets nothing booked on an ended hold, since the warehouse refuses by `Execute-Before` (`UncheckedClockTest`). The margin is lost.
+
+**What can't be had.** With both providers silent, two starts on one copy differ only in the nodes' clocks. The second can't know what the first showed, so if the clocks were ahead at the first, its version is lower. Only a 503 for every open order would
+avoid that, after every plain restart in such an outage too. `AcrossRestoresTest.norWhileBothProvidersAre` is expected to fail.

@@ -13,6 +13,5 @@ clock. So until the provider has answered, the later of the two counts, since st
 
 **Cost.** A node whose clock is ahead, and which starts while payment is down, may give a hold up early.
 
-**Two more, from another model tester.** All regions set one pair of bounds, so one region's wrong clock stuck 38 of another's 98 orders. Each region has its own bounds now, and the node's clock counts if any
-bears it out. The right fix is a time for each order's region, for which there was no time: the odd region's holds are still judged by the others' clock. A node that starts while payment is
-silent still goes by its own clock. `ProviderClockTest` and `UncheckedClockTest` have these two as expected to fail.
+**Two more, from another model tester.** All regions set one pair of bounds, so one region's wrong clock stuck 38 of another's 98 orders. And a node that started while payment was
+silent went by its own clock. [Both are fixed](bug-13-holds-and-clocks.md#regions-and-a-node-that-has-not-heard-payment).

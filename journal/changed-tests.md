@@ -152,3 +152,9 @@ exact lists of calls gained look-ups, and `FoundingGuardTest` and `RegionsFileTe
 `RestartInOutageTest` required a 202 for a cancellation while one provider was down. That cancellation [can turn a rejection into `cancelled`](bug-restore-swaps-endings.md), so the
 tests now require a 503, and then a 202 and the same undoing once the provider is back. The outside check's list of documented answers has the new 409 `turned_down`.
 `AcrossRestoresTest` had a case that hung on seed 500808. `SameEndingTest` scripts it.
+
+## A stuck order that may have been charged answers 503
+
+Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` read a stuck order with `charge: unknown`. That [could be a confirmed order](bug-restore-shows-the-copy.md), so they now require the 503.
+`aConfirmedOrderNeverReadsStuckAgain` required `confirmed` with every look-up refused, which nothing could know, and requires the 503 too. `aVersionIsNeverUsedAgainThoughTheSameCopyIsRestoredTwice` lets its stuck order be looked up.
+`ProviderClockTest` had two cases about one time for all regions. One case now requires each region's own.

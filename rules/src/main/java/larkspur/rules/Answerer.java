@@ -36,6 +36,11 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
         return Long.MAX_VALUE;
     }
 
+    /** Whether a truer reply may be had in a moment, so that its request is worth answering anew. That must be repeatable. */
+    default boolean isProvisional(R reply) {
+        return false;
+    }
+
     Parser<Q> requests();
 
     Parser<R> replies();

@@ -37,19 +37,36 @@ class BeyondARestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "until its look-up an order shows the copy's status", withExceptions = AssertionError.class)
     void aConfirmedOrderNeverReadsStuckAgain() {
-        String status = outcome(SMALL, shop -> {
+        Exchange answer = outcome(SMALL, shop -> {
             SeenOrder order = stuckAtPayment(shop);
             Backups.Copy copy = shop.world.backups.take();
             shop.heal();
             shop.intervene("replay", order);
             shop.idle(5);
             restore(shop, copy, "refuse lookup");
-            return shop.read(order).getStatus();
+            return shop.readOnce(order);
         });
 
-        assertThat(status).isEqualTo("confirmed");
+        assertThat(answer.getProblem()).isEqualTo("unavailable");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "with no provider to ask, an order that is moving shows the copy's status",
+            withExceptions = AssertionError.class)
+    void norPending() {
+        Exchange answer = outcome(SMALL, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.idle(10);
+            restore(shop, copy, "refuse lookup");
+            return shop.readOnce(order);
+        });
+
+        assertThat(answer.getOrdersList()).extracting(SeenOrder::getStatus).doesNotContain("pending");
     }
 
     @Test
@@ -57,14 +74,14 @@ class BeyondARestoreTest {
             value = "with no provider to ask, a restart looks like a restore",
             withExceptions = AssertionError.class)
     void aStuckOrderReadsUnchargedAfterARestartWithBothProvidersDown() {
-        String charge = outcome(SMALL, shop -> {
+        Exchange answer = outcome(SMALL, shop -> {
             SeenOrder order = stuckAtPayment(shop);
             restore(shop, shop.world.backups.take(), "refuse lookup");
             shop.idle(20);
-            return shop.read(order).getCharge();
+            return shop.readOnce(order);
         });
 
-        assertThat(charge).isEqualTo("uncharged");
+        assertThat(answer.getOrdersList()).extracting(SeenOrder::getCharge).containsExactly("uncharged");
     }
 
     @Test

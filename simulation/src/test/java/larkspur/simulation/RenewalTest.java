@@ -282,6 +282,32 @@ class RenewalTest {
         assertThat(letters).singleElement().asString().contains("dismiss it again");
     }
 
+    @Test
+    void norOneWhoseDismissalPaymentCouldNotHandle() {
+        List<Object> ending = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+                    setHoldLifetime(shop, 30);
+                    shop.fail("refuse capture");
+                    SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                            .getOrders(0);
+                    shop.idle(35);
+                    shop.heal();
+                    shop.idle(SETTLING_SECONDS);
+                    shop.world.fleet.poison().failEvents("payment", true);
+                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(202);
+                    shop.idle(10);
+                    shop.world.fleet.poison().failEvents("payment", false);
+                    replay(shop, order);
+                    return List.of(
+                            shop.executed(),
+                            shop.read(order).getCharge(),
+                            shop.backlog("dead_letters"),
+                            shop.backlog("finishing"));
+                });
+
+        assertThat(ending).containsExactly(List.of("authorize", "reserve", "book"), "failed", 0L, 0L);
+    }
+
     /** Leaves an order with a dead letter and an expired hold. */
     private static SeenOrder strand(Shop shop, Origin origin) {
         setHoldLifetime(shop, 30);

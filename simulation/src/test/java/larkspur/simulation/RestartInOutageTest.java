@@ -79,7 +79,7 @@ class RestartInOutageTest {
             restoreWith(shop, copy, PAYMENT);
             shop.idle(PARKING_SECONDS);
 
-            assertThat(shop.read(order).getCharge()).isEqualTo("unknown");
+            assertThat(shop.readOnce(order).getProblem()).isEqualTo("unavailable");
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             shop.heal();
             shop.idle(70);

@@ -200,16 +200,21 @@ class RestoreTest {
             List<Exchange> answers = List.of(shop.intervene("cancel", order), shop.intervene("replay", order));
             shop.post("/v1/cancellations", "{}");
             shop.idle(PARKING_SECONDS);
-            SeenOrder seen = shop.read(order);
+            Exchange read = shop.readOnce(order);
 
             assertThat(shop.executed()).as("what the providers did").isEqualTo(before);
             // An order that is not stuck can't be cancelled anyway, and its replay does nothing.
             assertThat(answers)
                     .extracting(Exchange::getProblem)
                     .isEqualTo(state.is("STUCK") ? List.of("unavailable", "unavailable") : List.of("not_stuck", ""));
-            assertThat(seen.getHold()).isEqualTo("unknown");
-            assertThat(seen.getCharge()).isEqualTo(state.is("CAPTURING") ? "charging" : "unknown");
-            assertThat(seen.getStatus()).as("it is not parked for its budget").isEqualTo(order.getStatus());
+            if (state.is("STUCK")) {
+                assertThat(read.getProblem()).isEqualTo("unavailable");
+            } else {
+                assertThat(read.getOrders(0))
+                        .as("it is not parked for its budget")
+                        .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
+                        .containsExactly(order.getStatus(), "unknown", state.is("CAPTURING") ? "charging" : "unknown");
+            }
             shop.heal();
             shop.idle(90);
             assertThat(shop.read(order).getReplays()).isEqualTo(order.getReplays() + (state.is("STUCK") ? 1 : 0));
@@ -287,7 +292,8 @@ class RestoreTest {
             end(shop, order, state, Ending.CAPTURED);
             for (int restores = 0; restores < 2; restores++) {
                 long latest = shop.read(order).getVersion();
-                restore(shop, copy, "refuse lookup");
+                // A stuck order is shown only once it has been looked up.
+                restore(shop, copy, state.is("STUCK") ? "refuse capture" : "refuse lookup");
                 assertThat(shop.read(order).getVersion()).isGreaterThan(latest);
                 goOn(shop, order);
                 shop.idle(90);

@@ -7,6 +7,9 @@ import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.RestoreTest.Layout;
@@ -16,8 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An order that was rejected or cancelled after the copy ends the same way after the restore. */
+/** An order that ended after the copy ends the same way after the restore. */
 class SameEndingTest {
+    private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2);
     private static final int SETTLING_SECONDS = 70;
 
     /** Only the warehouse has the cancellation's mark, and payment's step doesn't ask there. */
@@ -131,6 +135,106 @@ class SameEndingTest {
             shop.heal();
             assertOnlyAReplayEndsIt(shop, order);
         });
+    }
+
+    /** Its capture is still owed. Both providers are down for longer than the budget. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 400})
+    void aConfirmedOrderKeepsItsHoldThroughAnOutageAfterTheRestore(int outageSeconds) {
+        List<String> ending = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse capture");
+            shop.idle(20);
+            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+            restoreInAnOutage(shop, copy, outageSeconds);
+            return Stream.concat(
+                            shop.executed().stream(), Stream.of(shop.read(order).getStatus()))
+                    .toList();
+        });
+
+        assertThat(ending).containsExactly("authorize", "reserve", "book", "capture", "confirmed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"reserve", "book"})
+    void aCancelledOneDoesNotStayStuck(String operation) {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply " + operation, "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            cancel(shop, order);
+            restoreInAnOutage(shop, copy, 30);
+
+            assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    @Test
+    void aHoldInDoubtIsVoidedOnceItIsKnownThatNothingRestsOnIt() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            restoreInAnOutage(shop, shop.world.backups.take(), 30);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold)
+                    .containsExactly("stuck", "none");
+            assertThat(shop.executed()).containsExactly("authorize", "void");
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConfirmedOrderWhoseCaptureWasRefusedStaysConfirmed(boolean stuckInCopy) {
+        run(Layout.APART, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':60}");
+            shop.fail("refuse " + (stuckInCopy ? "authorize" : "reserve"));
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(stuckInCopy ? 20 : 1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse capture");
+            shop.intervene("replay", order);
+            shop.idle(SETTLING_SECONDS);
+            assertEnds(shop, order, "confirmed");
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    /** Look-ups are answered again, but its step can't catch up while authorizations are refused. */
+    @Test
+    void theFirstReadAfterTheRestoreDoesNotShowTheCopy() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            assertEnds(shop, order, "confirmed");
+            shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
+            shop.awaitNodes();
+            shop.fail("refuse authorize");
+
+            assertThat(shop.readOnce(order).getOrdersList())
+                    .extracting(SeenOrder::getStatus)
+                    .isSubsetOf("confirmed");
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    private static void restoreInAnOutage(Shop shop, Backups.Copy copy, int seconds) {
+        shop.world.backups.restore(
+                copy,
+                () -> Stream.of(Provider.values())
+                        .forEach(provider -> shop.world.providers.put(provider, "faults", "[{'fault':'refuse'}]")));
+        shop.awaitNodes();
+        shop.idle(seconds);
+        shop.heal();
+        shop.idle(SETTLING_SECONDS);
     }
 
     private static void assertOnlyAReplayEndsIt(Shop shop, SeenOrder order) {

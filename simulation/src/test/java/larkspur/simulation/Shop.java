@@ -124,6 +124,14 @@ final class Shop {
         return ask(Clients.reading(order)).getOrders(0);
     }
 
+    /** The first answer to a read, which may be a 503. */
+    Exchange readOnce(SeenOrder order) {
+        return world.insist(
+                "a reader",
+                then -> world.clients.shop(
+                        Clients.reading(order), answer -> then.accept(answer.getHttpStatus() == 0 ? null : answer)));
+    }
+
     /** Places these many orders, one after another. */
     List<Exchange> place(int orders) {
         return Stream.generate(() -> ask(world.shoppers.newOrder(customers.get(++lastCustomer))))

@@ -46,6 +46,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** A page of orders lies in a block or two of each of a dozen files. After this many, the request reads on the loop. */
     private static final int MOST_FETCHES = 32;
 
+    /** For a provisional reply. It outlasts a look-up of which one provider is silent, and ends before the asker's patience. */
+    private static final Duration GRACE = Duration.ofSeconds(2);
+
+    private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
+
     private final Loop loop;
     private final MemoryBudget budget;
     private final ReadRate rate;
@@ -171,13 +176,21 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
         private void retry() {
             fetches++;
+            answerAnew();
+        }
+
+        private void answerAnew() {
             store.backpressureOn(service.weightOf(request)).whenRoom(this);
         }
 
         private void answer(OpenTransaction tx) {
             R reply = service.answer(tx, request);
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
-            if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply)))) {
+            long ageNanos = loop.nanoTime() - cameNanos;
+            if (waitNanos <= 0 && service.isProvisional(reply) && ageNanos < GRACE.toNanos()) {
+                long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
+                loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
+            } else if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply)))) {
                 requester.trouble(Trouble.OVERLOADED);
             } else if (waitNanos > 0) {
                 waitingCount++;

@@ -237,6 +237,11 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
+    public boolean isProvisional(Reply reply) {
+        return reply.getProvisional();
+    }
+
+    @Override
     public Parser<Request> requests() {
         return Request.parser();
     }

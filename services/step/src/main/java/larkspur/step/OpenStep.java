@@ -76,6 +76,12 @@ final class OpenStep {
         submit(newCall(rules.effect().undo, CallRequest.toUndo(key)));
     }
 
+    /** Undoes a call in doubt. From here on its key is dead to us, whatever the provider made of it. */
+    void reverse(Call call) {
+        callUndo(call.key());
+        enter(Phase.REVERSING, call.withNextKey());
+    }
+
     Call newCall(Operation operation, CallRequest request) {
         return new Call(
                 operation,

@@ -112,9 +112,12 @@ final class Reconciliation {
     }
 
     private Finding warehouseCall(CallRequest request) {
-        return ledger.isCalledOff()
-                ? new Ended(ledger.isCalledOffByDecline())
-                : madeOrDue(ledger.outcome(effect), request.withHoldUntil(ledger.holdExpiresAt()));
+        if (ledger.isCalledOff()) {
+            return new Ended(ledger.isCalledOffByDecline());
+        }
+        // The booking of an order that was confirmed stands, whatever has become of its hold.
+        return madeOrDue(
+                ledger.outcome(effect), request.withHoldUntil(ledger.wasConfirmed() ? 0 : ledger.holdExpiresAt()));
     }
 
     private boolean isHoldLive() {

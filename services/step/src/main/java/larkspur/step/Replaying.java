@@ -104,6 +104,10 @@ record Replaying(OpenStep step) {
             step.retryRefused(step.state);
             if ((replayed.resumes() || step.hold.confirmed()) && isParked()) {
                 resume(step.state.parkedCall(), replayed);
+            } else if (step.rules.isRepeatable()
+                    && step.isIn(Phase.PARKED)
+                    && step.state.parkedCall().inDoubt()) {
+                step.reverse(step.state.parkedCall());
             } else {
                 step.amend(step.state.phase(), step.state.parked(), null);
             }

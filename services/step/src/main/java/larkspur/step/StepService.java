@@ -223,7 +223,12 @@ public final class StepService implements Caller {
     }
 
     private void replay(OrderWork work, Replayed replay) {
+        Replayed standing = replay;
         for (Envelope parked : work.tx().takeParked(work.subject().key())) {
+            // What an operator has dismissed is not sent again.
+            standing = replayIn(new Message(work.subject(), parked))
+                    .filter(earlier -> earlier.scope() == Replayed.Scope.DISMISS)
+                    .orElse(standing);
             // This replay stands in for earlier ones, and an order that is not resuming has ended and must not start.
             boolean stale = parked.getType() == replayType || (parked.getType() == startType && !replay.resumes());
             if (!stale) {
@@ -232,7 +237,7 @@ public final class StepService implements Caller {
                 work.tx().redeliver(again.toBuilder().setReplay(work.replay()).build());
             }
         }
-        stepOf(work).replaying().replay(replay);
+        stepOf(work).replaying().replay(standing);
     }
 
     /** One that can't be read is taken to ask for everything. A replay of follow-ups alone holds nothing up. */

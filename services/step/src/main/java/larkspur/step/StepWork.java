@@ -212,10 +212,12 @@ public final class StepWork {
 
     private void park(Call call, Reason reason, String error, boolean holdVoided) {
         step.count(call);
-        if (call.inDoubt() && step.rules.isRepeatable()) {
-            // From here on the old key is dead to us, whatever the provider made of it.
-            step.callUndo(call.key());
-            step.enter(Phase.REVERSING, call.withNextKey());
+        // The order has been looked up for a call of this incarnation, however much else the step has missed.
+        boolean unchecked = call.incarnation() != step.tx.incarnation();
+        // A booking may rest on a first hold that a restore has forgotten, so that is voided only at intake's word.
+        boolean mayBeInUse = unchecked && CallRequest.in(call).renewedIn() == 0 && reason == Reason.PAYMENT_UNAVAILABLE;
+        if (call.inDoubt() && step.rules.isRepeatable() && !mayBeInUse) {
+            step.reverse(call);
         } else {
             step.enter(Phase.PARKED, call);
         }
@@ -223,8 +225,6 @@ public final class StepWork {
             step.announceFollowUpParked(
                     reason == Reason.PROCESSING_ERROR ? OpenStep.reasonToRefuse(call) : reason, error);
         } else {
-            // The order has been looked up for a call of this incarnation, however much else the step has missed.
-            boolean unchecked = call.incarnation() != step.tx.incarnation();
             StepParked parked =
                     new StepParked(step.rules.step(), reason, error, !call.inDoubt(), step.nextTry(), holdVoided);
             step.tx.publish(new Message(step.subject, step.replay, unchecked, parked));

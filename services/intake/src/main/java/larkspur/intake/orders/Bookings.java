@@ -32,6 +32,9 @@ final class Bookings {
                 setAside && order.state().holdExpiresAt != 0 ? order.state().holdExpiresAt : booked.holdExpiresAt();
         if ((setAside && Reconciler.isBehind(order)) || (expiresAt != 0 && !order.knowsProviderTime())) {
             Reconciler.awaitLookUp(order, news, Step.SHIPPING);
+        } else if (Reconciler.wasConfirmed(order)) {
+            // It was confirmed in time. If its hold has ended since, its capture says so.
+            confirm(order, booked);
         } else if (Replays.mayRenew(order, expiresAt == Holds.GONE)
                 && Holds.needsRenewal(expiresAt, order.providerMillis())) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));

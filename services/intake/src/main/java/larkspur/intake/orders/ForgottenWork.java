@@ -3,6 +3,7 @@ package larkspur.intake.orders;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
+import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Hold;
 import larkspur.rules.CallKey;
@@ -37,12 +38,18 @@ final class ForgottenWork {
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
     boolean showsReplay() {
-        if (ledger.capture().isPresent()) {
+        if (ledger.wasConfirmed()) {
             return true;
         }
-        // If the step was behind when it gave up, what the providers show may be work from before that.
-        if (hasUnreadNews() || nextTry() == 0) {
+        if (hasUnreadNews()) {
             return false;
+        }
+        // If the step was behind when it gave up, what the providers show may be work from before that. But a booking
+        // by a later step may have confirmed the order.
+        if (nextTry() == 0) {
+            return !order.isRenewing()
+                    && order.step.getNumber() < Step.SHIPPING_VALUE
+                    && ledger.made(Effect.BOOKING).isPresent();
         }
         if (order.isRenewing()) {
             return hasLaterHold();
@@ -68,6 +75,14 @@ final class ForgottenWork {
             return false;
         }
         return order.step != Step.PAYMENT || hasLaterHold();
+    }
+
+    /** Payment gave an authorization up that it had not looked up. It voids that only once it is known that no booking rests on it. */
+    boolean mayOweAVoid() {
+        return order.step == Step.PAYMENT
+                && order.reason == Reason.PAYMENT_UNAVAILABLE
+                && order.hold != Hold.NONE
+                && nextTry() == 0;
     }
 
     /** Intake has parked news of the steps, which may be any distance ahead of the order's own step. */

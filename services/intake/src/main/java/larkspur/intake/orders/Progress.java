@@ -228,15 +228,15 @@ public final class Progress {
                 state.parkedClean = parked.clean();
                 state.parkedBeforeTry = nextTry;
             }
-            if (!work.reconcile() && state.mayHaveBeenRejected()) {
-                // The step has seen the ledger, and would have taken up a rejection from before the restore.
+            if (!work.reconcile() && state.foundEnding != Ending.ENDED_CANCELLED) {
+                // The step has seen its provider's ledger, and would have taken up an ending from before the restore.
                 state.foundEnding = Ending.NO_ENDING;
             }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;
             }
         });
-        if (parked.clean() && work.reconcile()) {
+        if (work.reconcile()) {
             // The step could not look the order up, so it is stuck as one in an old copy is.
             Reconciler.doubt(order);
         }

@@ -56,9 +56,39 @@ public final class Reconciler {
                 && order.state().unchargedIn != order.tx().incarnation();
     }
 
+    /** Whether its reader had better wait a moment, for its look-up or for the steps to catch up with that. */
+    static boolean mayHaveEnded(StoredOrder order) {
+        return doubtsCharge(order) || isCatchingUp(order);
+    }
+
     /**
-     * A step has given up before it could look the order up. An order that has been charged must not get stuck, so that news waits for
-     * intake's own look-up, and the step is set going again if that shows a capture. Returns whether either was done.
+     * Whether no answer is better than its status: it is known to have ended, or it is stuck and may have been charged. One that
+     * is only moving is shown, since its owner waits for it through an outage.
+     */
+    static boolean withholds(StoredOrder order) {
+        OrderState state = order.state();
+        return state.status == Status.STUCK
+                ? shownCharge(state) == Charge.CHARGE_UNKNOWN
+                : wasConfirmed(order) || (state.isMoving() && state.foundEnding == Ending.ENDED_CANCELLED);
+    }
+
+    /** Whether it is open, and its look-up has shown a capture to have been sent. */
+    static boolean wasConfirmed(StoredOrder order) {
+        return !order.state().isFinal() && !isBehind(order) && order.state().unverified;
+    }
+
+    /** Whether it is on its way to an ending that its look-up has shown. */
+    private static boolean isCatchingUp(StoredOrder order) {
+        OrderState state = order.state();
+        return state.isMoving()
+                && !state.isRenewing()
+                && !isBehind(order)
+                && (state.unverified || state.foundEnding != Ending.NO_ENDING);
+    }
+
+    /**
+     * A step has given up before it could look the order up. An order that has ended must not get stuck, so that news waits for
+     * intake's own look-up, and the step is set going again if that shows an ending. Returns whether either was done.
      */
     static boolean keepsFromSticking(StoredOrder order, OrderWork work, Step step) {
         OrderState state = order.state();
@@ -71,7 +101,7 @@ public final class Reconciler {
             order.tx().defer(news);
             return true;
         }
-        if (!isBehind(order) && state.unverified) {
+        if (isCatchingUp(order)) {
             order.publish(new Replayed(step, Replayed.Scope.RESUME, OptionalLong.empty()));
             return true;
         }
@@ -225,12 +255,17 @@ public final class Reconciler {
             Replays.replay(order, false);
         } else if (stuck && voidIsNews) {
             warnOfVoid(order);
+        } else if (stuck && forgotten.mayOweAVoid()) {
+            order.publish(new Replayed(Step.PAYMENT, Replayed.Scope.FOLLOW_UPS, OptionalLong.empty()));
         }
     }
 
     private static Ending endingIn(Ledger ledger) {
         if (ledger.isCalledOff()) {
             return ledger.isCalledOffByDecline() ? Ending.RENEWAL_DECLINED : Ending.ENDED_CANCELLED;
+        }
+        if (ledger.made(Effect.BOOKING).isPresent()) {
+            return Ending.SHIPMENT_BOOKED;
         }
         return ledger.isTurnedDown() ? Ending.STEP_REJECTED : Ending.NO_ENDING;
     }

@@ -48,6 +48,8 @@ final class Replays {
                                 () -> own.add(event));
             }
         }
+        // Payment could not handle the dismissal, which stands: the money may have been collected by other means.
+        boolean dismissAgain = order.state().dismissed && letters.remove(Step.PAYMENT) != null;
         boolean mayRenew = stuck && asked && !order.state().isRenewing();
         // It may have ended since its copy. A step finds that out before it asks for a hold.
         boolean renew = mayRenew
@@ -59,7 +61,6 @@ final class Replays {
             if (!state.isSettled()) {
                 History.add(state, state.step, Outcome.REPLAYED, order.age());
             }
-            state.dismissed &= !letters.containsKey(Step.PAYMENT);
             if (stuck) {
                 state.status = Status.REPLAYING;
                 state.replays++;
@@ -84,6 +85,9 @@ final class Replays {
             return;
         }
         own.forEach(order.tx()::redeliver);
+        if (dismissAgain) {
+            announce(order, Step.PAYMENT, Scope.DISMISS, false);
+        }
         Scope renewing = asked ? Scope.RENEW_HOLD : Scope.RETRACE_RENEWAL;
         for (Letter letter : letters.values()) {
             Scope resuming = letter.getStep() == Step.PAYMENT && order.state().isRenewing() ? renewing : Scope.RESUME;
@@ -126,6 +130,9 @@ final class Replays {
             state.holdExpiresAt = holdExpiresAt;
             state.resumedIn = state.replays;
             state.renewal = null;
+            if (state.foundEnding == Ending.RENEWAL_DECLINED) {
+                state.foundEnding = Ending.NO_ENDING;
+            }
             if (state.isMoving()) {
                 Attempts.carryOn(order.tx(), state);
             }

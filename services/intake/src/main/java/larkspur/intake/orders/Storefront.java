@@ -54,7 +54,7 @@ public final class Storefront {
             }
             OrderRef earlier = OrderRef.of(request.getCustomer(), used.getStamp());
             return StoredOrder.find(tx, earlier)
-                    .map(order -> repeat(request, order.show()))
+                    .map(order -> vetted(repeat(request, order.show()), List.of(order)))
                     .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
         }
         boolean storageFull = shortOfDisk.test(tx.shard());
@@ -103,8 +103,8 @@ public final class Storefront {
         }
         Order view = order.get()
                 .show(request.getOrder().getCustomer(), request.getOrder().getId());
-        Reply.Builder reply = Reply.newBuilder().setOrder(view);
-        if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
+        Reply.Builder reply = vetted(Reply.newBuilder().setOrder(view), List.of(order.get()));
+        if (reply.hasOrder() && Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
             order.get().awaitChange();
             Overdue.millisUntilNext(order.get()).ifPresent(reply::setChangesInMillis);
         }
@@ -142,12 +142,28 @@ public final class Storefront {
         }
         long oldest = room.hasOverflowed() ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
         if (!ArchiveLookups.reach(tx, oldest)) {
-            return page(request, orders);
+            return vetted(page(request, orders), newest);
         }
         ByteString prefix = OrderRef.prefixOf(request.getCustomer());
-        return Reply.newBuilder()
-                .setOrders(OrderPage.newBuilder().addAllOrders(orders))
-                .setLookup(ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
+        return vetted(
+                Reply.newBuilder()
+                        .setOrders(OrderPage.newBuilder().addAllOrders(orders))
+                        .setLookup(
+                                ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted)),
+                newest);
+    }
+
+    /** After a cold start, the orders that a reply shows may have ended in a time which a restore has forgotten. */
+    private static Reply.Builder vetted(Reply.Builder reply, List<StoredOrder> shown) {
+        for (StoredOrder order : shown) {
+            if (Reconciler.withholds(order) && !reply.hasRefusal()) {
+                return refuse(Refusal.NOT_RECONCILED).setProvisional(true);
+            }
+            if (Reconciler.mayHaveEnded(order)) {
+                reply.setProvisional(true);
+            }
+        }
+        return reply;
     }
 
     /** An order beyond the page shows that there is another page. */
