@@ -157,4 +157,5 @@ tests now require a 503, and then a 202 and the same undoing once the provider i
 
 Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` read a stuck order with `charge: unknown`. That [could be a confirmed order](bug-restore-shows-the-copy.md), so they now require the 503.
 `aConfirmedOrderNeverReadsStuckAgain` required `confirmed` with every look-up refused, which nothing could know, and requires the 503 too. `aVersionIsNeverUsedAgainThoughTheSameCopyIsRestoredTwice` lets its stuck order be looked up.
+`LateBookingTest` takes the 503 as the sign that a cancelled order has been looked up, and a dead letter as the sign of a stuck one.
 `ProviderClockTest` had two cases about one time for all regions. One case now requires each region's own.

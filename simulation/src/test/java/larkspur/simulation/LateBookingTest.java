@@ -80,11 +80,11 @@ class LateBookingTest {
             shop.world.backups.restore(copy);
             STEPS.forEach(node -> shop.world.fleet.cluster().process(node).pause());
             shop.idle(10);
-            shop.read(order);
+            shop.readOnce(order);
             shop.idle(5);
-            assertThat(shop.read(order).getCharge())
-                    .as("once it has been looked up")
-                    .isEqualTo("uncharged");
+            assertThat(shop.readOnce(order).getProblem())
+                    .as("once its look-up has shown that it is not pending")
+                    .isEqualTo("unavailable");
             STEPS.forEach(node -> shop.world.fleet.cluster().process(node).resume());
             shop.awaitNodes();
             shop.idle(30);
@@ -100,10 +100,12 @@ class LateBookingTest {
             shop.fail("garbage lookup");
             shop.world.fleet.restartAll();
             shop.idle(400);
-            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            assertThat(shop.get(Operators.DEAD_LETTERS).findValuesAsString("order"))
+                    .containsExactly(order.getId());
 
             shop.heal();
             shop.idle(30);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
             assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
             shop.idle(10);
 
