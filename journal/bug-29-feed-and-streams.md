@@ -36,11 +36,16 @@ first read for sending: above the topic's last for that order, or none if the to
 
 **Still open** if Kafka has deleted those records by then (`FeedTest.soItDoesIfTheBackupIsOlderThanTheTopicsRetention`). Nothing then knows what consumers were told, so any number either skips an event or tells one twice.
 
-## A new subscriber misses the events of its roll-out: open
+## A new subscriber missed the events of its roll-out: fixed
 
-A leader of the old release knows of no such subscriber, and deletes each event once the others have it. The old release can't be taught otherwise by the new one, so a fix is for
-later roll-outs: the subscriptions would be committed in the store, and a leader would keep events for one that it doesn't run. There was no time for it. It touches only those who add a service of their own.
-`LoyaltyTest.itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut` is expected to fail.
+**Cause.** A leader without the service knew of no such subscriber, and deleted each event once the others had it.
+
+**Fix.** Nodes tell their shards' peers which services they run (`Roster`), and each store commits that. A leader that lacks one of them keeps every batch, and the next leader that runs it delivers them.
+A service is forgotten only when every node of the shard is heard to be without it.
+
+**Tests.** In `LoyaltyTest`, `itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut` and the two after it.
+
+**Cost.** Four small messages a second to each such peer, always. During a roll-out an old leader writes every event to disk. A service's new version still handles only what it leads: the old one has had the rest.
 
 ## A restored sender's events are dropped as repeats
 

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import larkspur.platform.Network.Topic;
+import larkspur.saga.routing.ShardGossip;
 import larkspur.saga.transactions.Surroundings;
 
 /** Knows which shards are short of disk, by one measure. An order is written to every replica, so any running node's shortage counts. */

@@ -8,6 +8,7 @@ import larkspur.feed.Feed;
 import larkspur.feed.Peers;
 import larkspur.intake.feed.FeedMode;
 import larkspur.platform.Network.Topic;
+import larkspur.saga.routing.ShardGossip;
 import larkspur.saga.transactions.Surroundings;
 
 /**

@@ -23,6 +23,7 @@ public interface Network {
         DISK_FILLING(6),
         PROVIDER_REGIONS(7),
         FEED(9),
+        SERVICES(10),
         PROVIDER_LIST(12);
 
         public final int number;

@@ -16,6 +16,7 @@ import larkspur.saga.calls.InheritedVerdicts;
 import larkspur.saga.flow.Admission;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
+import larkspur.saga.messaging.Roster;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.RequestServer;
@@ -32,6 +33,7 @@ public final class Saga {
     private final Placement placement;
     private final IntFunction<List<Participant>> participantsOfShard;
     private final LeaderRouter router;
+    private final Roster roster;
     private final Map<StoreId, ServiceRuntime> runtimes = new HashMap<>();
     private final Map<String, Share> shares = new HashMap<>();
     private final Map<StoreId, InheritedVerdicts> inheritances = new HashMap<>();
@@ -59,6 +61,10 @@ public final class Saga {
         this.placement = placement;
         this.participantsOfShard = participantsOfShard;
         this.router = new LeaderRouter(world, stores, placement, this::receive);
+        this.roster = new Roster(
+                world,
+                placement,
+                participants.stream().map(Participant::service).toList());
     }
 
     /**
@@ -85,7 +91,12 @@ public final class Saga {
             if (placement.groupOf(id).equals(group)) {
                 Share share = shares.computeIfAbsent(id.service(), _ -> new Share());
                 setups.add(new ServiceRuntime.Setup(
-                        id, participant, subscribersOf(participant.service(), participants), share, inheritance(id)));
+                        id,
+                        participant,
+                        subscribersOf(participant.service(), participants),
+                        roster,
+                        share,
+                        inheritance(id)));
             }
         }
         GroupRuntime runtime = new GroupRuntime(world, router, store, setups);

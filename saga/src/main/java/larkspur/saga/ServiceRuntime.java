@@ -15,6 +15,7 @@ import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
 import larkspur.saga.messaging.Outbox;
+import larkspur.saga.messaging.Roster;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
 import larkspur.saga.transactions.ServiceStore;
@@ -35,7 +36,12 @@ final class ServiceRuntime implements ServiceStore.Outputs {
 
     /** What a node keeps for a service's store from one term to the next. */
     record Setup(
-            StoreId id, Participant participant, List<Service> subscribers, Share share, InheritedVerdicts inherited) {}
+            StoreId id,
+            Participant participant,
+            List<Service> subscribers,
+            Roster roster,
+            Share share,
+            InheritedVerdicts inherited) {}
 
     final ServiceStore store;
     final Outbox outbox;
@@ -47,7 +53,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     ServiceRuntime(Surroundings world, LeaderRouter router, GroupStore group, LocalDelivery local, Setup setup) {
         Participant participant = setup.participant();
         this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
-        this.outbox = new Outbox(store, router, local, setup.subscribers());
+        this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
         this.lookUps = new LookUpQueue(store, participant.ledgers());
         this.partialLookUps = new PartialLookUps(store, participant.ledgers());

@@ -45,7 +45,6 @@ import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The example beside the four real services, on three simulated nodes with the real runtime and Raft. */
 class LoyaltyTest {
@@ -98,7 +97,6 @@ class LoyaltyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A new subscriber misses the events of its roll-out", withExceptions = AssertionError.class)
     void itHearsOfAnOrderThatAnOldLeaderConfirmsInItsRollOut() {
         released = false;
         NODES.forEach(cluster::start);
@@ -116,6 +114,47 @@ class LoyaltyTest {
         }
 
         assertThat(points("ada")).isEqualTo(10);
+    }
+
+    @Test
+    void itHearsOfOneThoughTheOnlyNodeThatRunsItIsDown() {
+        released = false;
+        NODES.forEach(cluster::start);
+        simulation.runFor(MINUTE);
+        restart(2, true);
+        restart(0, false);
+        cluster.kill(2);
+        simulation.runFor(MINUTE);
+        place("ada", "during");
+        simulation.runFor(MINUTE);
+
+        released = true;
+        cluster.start(2);
+        simulation.runFor(MINUTE);
+        restart(1, true);
+        restart(0, true);
+
+        assertThat(points("ada")).isEqualTo(10);
+    }
+
+    @Test
+    void nothingIsKeptForItOnceNoNodeRunsIt() {
+        NODES.forEach(cluster::start);
+        simulation.runFor(MINUTE);
+        NODES.forEach(node -> restart(node, false));
+        place("ada", "without");
+        simulation.runFor(MINUTE);
+
+        NODES.forEach(node -> restart(node, true));
+
+        assertThat(points("ada")).isZero();
+    }
+
+    private void restart(int node, boolean withLoyalty) {
+        released = withLoyalty;
+        cluster.kill(node);
+        cluster.start(node);
+        simulation.runFor(MINUTE);
     }
 
     private void boot(SimulatedProcess process, Stores stores) {

@@ -104,7 +104,7 @@ public final class Inbox {
         lossReported = true;
     }
 
-    private long markOf(int sender) {
+    long markOf(int sender) {
         return store.header().markOf(sender);
     }
 

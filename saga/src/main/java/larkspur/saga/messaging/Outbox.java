@@ -29,6 +29,7 @@ public final class Outbox {
     private final Header header;
     private final LeaderRouter router;
     private final LocalDelivery local;
+    private final Roster roster;
     private final List<Service> subscribers;
     private final List<Relay> relays = new ArrayList<>();
     private final List<Message> unpacked = new ArrayList<>();
@@ -38,7 +39,9 @@ public final class Outbox {
 
     private long committed;
 
-    public Outbox(ServiceStore store, LeaderRouter router, LocalDelivery local, List<Service> subscribers) {
+    public Outbox(
+            ServiceStore store, LeaderRouter router, LocalDelivery local, List<Service> subscribers, Roster roster) {
+        this.roster = roster;
         this.local = local;
         this.store = store;
         this.header = store.header();
@@ -65,7 +68,11 @@ public final class Outbox {
 
     /** An event that every subscriber takes in this very entry is a batch by itself, and is never encoded or stored. */
     public void add(Message event) {
-        if (event.type() < localRoutes.size() && local.isOpen() && unpacked.isEmpty() && trimmed() == last()) {
+        if (event.type() < localRoutes.size()
+                && local.isOpen()
+                && unpacked.isEmpty()
+                && trimmed() == last()
+                && !keepsForAnother()) {
             long sequence = header.nextBatch();
             header.trimTo(sequence);
             local.add(store.number(), sequence, event, localRoutes.get(event.type()));
@@ -109,6 +116,7 @@ public final class Outbox {
     }
 
     public void upkeep() {
+        header.noteServices(roster.update(store.id().shard(), header.services()));
         relays.forEach(Relay::upkeep);
         trim();
     }
@@ -172,8 +180,13 @@ public final class Outbox {
         }
     }
 
+    /** A service that this node lacks may subscribe to any event. It gets them from the next leader that runs it. */
+    private boolean keepsForAnother() {
+        return !roster.runsAll(header.services());
+    }
+
     private long settled() {
-        long settled = last();
+        long settled = keepsForAnother() ? trimmed() : last();
         for (Relay relay : relays) {
             settled = Math.min(settled, relay.settled());
         }

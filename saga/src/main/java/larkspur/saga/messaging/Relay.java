@@ -65,7 +65,9 @@ public final class Relay {
         this.outbox = outbox;
         this.neighbour = neighbour;
         this.subscriber = new StoreId(subscriber.name(), store.id().shard());
-        this.cursor = outbox.trimmed();
+        // A neighbour must not wait while batches that were kept for another service are offered to it again.
+        long taken = neighbour == null ? 0 : Math.min(neighbour.markOf(store.number()), outbox.last());
+        this.cursor = Math.max(outbox.trimmed(), taken);
         subscriber.reactsTo().forEach(types::set);
         if (store.header().isStopped(subscriber.name())) {
             stopForGood();

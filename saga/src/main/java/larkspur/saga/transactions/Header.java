@@ -39,6 +39,7 @@ public final class Header {
     private long lastBatch;
     private long trimmed;
     private long lastTask;
+    private int services;
     private boolean changed;
 
     Header(Loop loop, Rows rows, boolean coldStart, Runnable requestSeal) {
@@ -58,6 +59,7 @@ public final class Header {
         this.trimmed = row.getOutbox().getTrimmed();
         this.stopped = new ArrayList<>(row.getOutbox().getStoppedList());
         this.lastTask = row.getLastTask();
+        this.services = row.getServices();
         // A store that has never counted its incarnations may have had cold starts that nobody noticed.
         boolean reborn = coldStart || row.getIncarnation() == 0;
         this.incarnation = row.getIncarnation() + (reborn ? 1 : 0);
@@ -118,6 +120,18 @@ public final class Header {
         marks[sender] = batch;
     }
 
+    /** One bit for the number of each service that any of the shard's nodes runs. */
+    public int services() {
+        return services;
+    }
+
+    public void noteServices(int known) {
+        if (known != services) {
+            change();
+            services = known;
+        }
+    }
+
     public long nextTask() {
         change();
         return ++lastTask;
@@ -144,6 +158,7 @@ public final class Header {
                         .addAllStopped(stopped)
                         .setReconcileUpTo(reconcileUpTo))
                 .setLastTask(lastTask)
+                .setServices(services)
                 .setIncarnation(incarnation);
         for (long mark : marks) {
             row.addInboxMarks(mark);

@@ -1,4 +1,4 @@
-package larkspur.node;
+package larkspur.saga.routing;
 
 import com.google.protobuf.StringValue;
 import java.time.Duration;
@@ -17,7 +17,7 @@ import larkspur.saga.transactions.Surroundings;
  * What the nodes of each shard say on one topic. A node repeats its word to itself and to those that it shares a shard with, for as
  * long as it has one. One that has stopped says nothing, and its word is soon forgotten.
  */
-final class ShardGossip {
+public final class ShardGossip {
     private static final Duration PERIOD = Duration.ofMillis(250);
     private static final Duration REMEMBERED = Duration.ofSeconds(2);
 
@@ -30,7 +30,7 @@ final class ShardGossip {
     private final Supplier<Optional<String>> own;
     private final Map<Integer, Word> words = new HashMap<>();
 
-    ShardGossip(
+    public ShardGossip(
             Surroundings world,
             Topic topic,
             int shards,
@@ -53,7 +53,7 @@ final class ShardGossip {
     }
 
     /** One word for each of the shard's nodes that says anything. */
-    List<String> heardOf(int shard) {
+    public List<String> heardOf(int shard) {
         return words.isEmpty()
                 ? List.of()
                 : nodesOfShard.apply(shard).stream()
