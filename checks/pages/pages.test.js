@@ -177,6 +177,10 @@ describe("the pages", () => {
     await sees(page.locator("tr", { hasText: "orders 7" }), "Repairing");
     await page.getByText("Next nodes").click();
     await sees(page, "Node 101");
+
+    fleet[101].up = false;
+    await link(page, "Overview").click();
+    await sees(page, "2 nodes are not answering.");
   });
 
   test("when a node dies, its pages say so, the others show it, and the shop carries on", async () => {

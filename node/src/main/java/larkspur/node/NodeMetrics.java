@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
@@ -33,6 +32,9 @@ final class NodeMetrics {
     private static final Request READ_BACKLOG =
             Request.newBuilder().setReadBacklog(true).build();
 
+    private static final Request TAKE_COUNTS =
+            Request.newBuilder().setTakeCounts(true).build();
+
     private static final Request COUNT_DEAD_LETTERS = Request.newBuilder()
             .setCountDeadLetters(DeadLetterFilter.getDefaultInstance())
             .build();
@@ -46,9 +48,6 @@ final class NodeMetrics {
     private final Cluster cluster;
     private final MeterRegistry registry;
     private final Map<Series, Double> values = new HashMap<>();
-    /** The last reading of each shard that this node leads. */
-    private final Map<Integer, Backlog> readings = new HashMap<>();
-
     private final OutageLog outages = new OutageLog();
 
     NodeMetrics(NettyLoop loop, Cluster cluster, MeterRegistry registry) {
@@ -81,15 +80,13 @@ final class NodeMetrics {
         for (int shard = 0; shard < cluster.shards(); shard++) {
             Tags tags = Tags.of("shard", Integer.toString(shard));
             if (cluster.nodesOf(shard).getFirst() == cluster.self()) {
-                int led = shard;
                 ask(shard, READ_BACKLOG, reply -> {
                     show(tags, reply.getBacklog());
                     show(tags, reply.getFeedBacklog());
-                    count(led, reply.getBacklog());
                 });
+                ask(shard, TAKE_COUNTS, reply -> count(reply.getBacklog()));
                 ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
             } else if (values.containsKey(new Series("backlog.limit", tags))) {
-                readings.remove(shard);
                 show(tags, Backlog.getDefaultInstance());
                 show(tags, FeedBacklog.getDefaultInstance());
                 show(tags, Causes.getDefaultInstance());
@@ -106,11 +103,10 @@ final class NodeMetrics {
         });
     }
 
-    /** A shard's own totals would jump as its leader moves, so a node counts what was added while it led. */
-    private void count(int shard, Backlog now) {
-        Backlog before = Objects.requireNonNullElse(readings.put(shard, now), now);
-        registry.counter("larkspur.orders.accepted").increment((double) (now.getAccepted() - before.getAccepted()));
-        registry.counter("larkspur.orders.settled").increment((double) (now.getSettled() - before.getSettled()));
+    /** A shard's own totals would jump as its leader moves, so a node adds up what it has been handed. */
+    private void count(Backlog handed) {
+        registry.counter("larkspur.orders.accepted").increment((double) handed.getAccepted());
+        registry.counter("larkspur.orders.settled").increment((double) handed.getSettled());
     }
 
     private void show(NodeReport report) {

@@ -7,7 +7,7 @@ import { badge, notice } from "./console/parts.js";
 import { pollIntervalMs, Readings } from "./console/readings.js";
 import { api, isSignedIn, signIn, signOut } from "./console/session.js";
 import { moment, short } from "./format.js";
-import { pause } from "./http.js";
+import { pause, url } from "./http.js";
 import { html, render } from "./lit-html.js";
 
 /** A view draws from the shared state and its address. One that needs more has a `read`, which runs only while it is open. */
@@ -46,6 +46,21 @@ async function readView() {
   draw();
 }
 
+/** The first page, with the nodes of all. The others' latencies can't be joined with it, but their counts can. */
+async function readCluster() {
+  const cluster = await api("/v1/cluster");
+  cluster.firstPage = { nodes: cluster.nodes, next_cursor: cluster.next_cursor };
+  while (cluster.next_cursor) {
+    const page = await api(url`/v1/cluster?cursor=${cluster.next_cursor}`);
+    cluster.nodes = [...cluster.nodes, ...page.nodes];
+    cluster.next_cursor = page.next_cursor;
+    for (const kind of ["accept", "turned_away"]) {
+      cluster.latency[kind].count += page.latency?.[kind].count ?? 0;
+    }
+  }
+  return cluster;
+}
+
 /** One reading of the cluster and one of the view at a time, so that a slow cluster is asked less often and never more. */
 async function poll() {
   let shards;
@@ -58,7 +73,7 @@ async function poll() {
     }, interval + OVERDUE_AFTER_MS);
     try {
       shards ??= (await api("/v1/topology")).shards.length;
-      state.cluster = await api("/v1/cluster");
+      state.cluster = await readCluster();
       if (state.heardAt && Date.now() - state.heardAt > 5 * interval + 10_000) {
         state.readings.addGap(state.heardAt / 1000 + 0.001);
       }

@@ -6,7 +6,7 @@ import { badge, empty, section, table } from "./parts.js";
 import { isFailing, isInService } from "./readings.js";
 import { api } from "./session.js";
 
-/** A page after the first, which every view has anyway. */
+/** A page after the first. */
 let later = null;
 
 function state(node) {
@@ -103,7 +103,7 @@ export const nodes = {
   },
 
   draw({ cluster }, [cursor]) {
-    const page = cursor ? later?.cursor === cursor && later : cluster;
+    const page = cursor ? later?.cursor === cursor && later : cluster.firstPage;
     if (!page) {
       return "";
     }

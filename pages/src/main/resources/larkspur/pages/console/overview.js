@@ -36,13 +36,11 @@ function attention({ cluster, readings, silence }) {
     if (silence) {
       return notice("plain", "The state of the cluster is unknown.", "This console has lost touch with its node.");
     }
-    return cluster.next_cursor
-      ? notice("plain", `No alarm from the shards or the first ${nodes}.`, "The other nodes are not watched here.")
-      : notice(
-          "good",
-          "Nothing needs attention.",
-          `Every shard and ${nodes} answered, and no provider is known to be failing.`,
-        );
+    return notice(
+      "good",
+      "Nothing needs attention.",
+      `Every shard and ${nodes} answered, and no provider is known to be failing.`,
+    );
   }
   return found.map(({ tone, headline, detail, view }) =>
     notice(tone, headline, html`${detail} ${view ? html`<a href="#/${view}">See ${view.replace("-", " ")}</a>` : ""}`),
@@ -98,7 +96,7 @@ export const overview = {
       </dl>
       <div class="charts">
         ${section("Orders", orders.showing(points), "a second")}
-        ${section("Latency", latency.showing(points), cluster.next_cursor ? `ms, on the first ${cluster.nodes.length} nodes` : "ms")}
+        ${section("Latency", latency.showing(points), cluster.firstPage.next_cursor ? `ms, on the first ${cluster.firstPage.nodes.length} nodes` : "ms")}
         ${section("Backlog", backlog.showing(points), "orders")}
       </div>
       ${section("Providers", providers(cluster), html`<a href="#/nodes">Each node's gates</a>`)}`;

@@ -9,7 +9,7 @@ const STALLED_AFTER_S = 20;
 /** The backlog of a healthy shop is a second's orders. These are the bounds of the alert LarkspurSlowSettling. */
 const BEHIND = { orders: 100, seconds: 10 };
 
-/** One request asks every shard and up to 100 nodes. This keeps it to about 50 such messages a second, at any size. */
+/** One reading asks every shard and every node. This keeps it to about 50 such messages a second, at any size. */
 export function pollIntervalMs(nodes, shards) {
   return Math.max(2000, 20 * (nodes + shards));
 }

@@ -97,7 +97,10 @@ public final class Backlogs {
     /** Counts a new pending order. */
     public static void countAccepted(Transaction tx, long stamp) {
         Totals totals = totals(tx);
-        Totals.Builder next = totals.toBuilder().setLastStamp(stamp).setAccepted(totals.getAccepted() + 1);
+        Totals.Builder next = totals.toBuilder()
+                .setLastStamp(stamp)
+                .setAccepted(totals.getAccepted() + 1)
+                .setUncountedAccepted(totals.getUncountedAccepted() + 1);
         Tables.TOTALS.set(tx, add(next, Tally.PENDING, 1).build());
     }
 
@@ -107,9 +110,30 @@ public final class Backlogs {
 
     public static void recount(Transaction tx, Tally from, Tally to) {
         if (from != to) {
-            Tables.TOTALS.set(
-                    tx, add(add(totals(tx).toBuilder(), from, -1), to, 1).build());
+            Totals.Builder next = add(add(totals(tx).toBuilder(), from, -1), to, 1);
+            if (isSettled(to) && !isSettled(from)) {
+                next.setUncountedSettled(next.getUncountedSettled() + 1);
+            }
+            Tables.TOTALS.set(tx, next.build());
         }
+    }
+
+    /** Each order is handed to one node's metrics, whichever leads by then. */
+    public static Backlog.Builder takeUncounted(Transaction tx) {
+        Totals totals = totals(tx);
+        if (totals.getUncountedAccepted() + totals.getUncountedSettled() > 0) {
+            Tables.TOTALS.set(
+                    tx,
+                    totals.toBuilder()
+                            .clearUncountedAccepted()
+                            .clearUncountedSettled()
+                            .build());
+        }
+        return Backlog.newBuilder().setAccepted(totals.getUncountedAccepted()).setSettled(totals.getUncountedSettled());
+    }
+
+    private static boolean isSettled(Tally tally) {
+        return tally == Tally.FINISHING || tally == Tally.FINISHED;
     }
 
     private long allowance(Transaction tx) {
