@@ -172,6 +172,23 @@ class IntakeTest {
     }
 
     @Test
+    void norIsOneFromAnOutagesClockThatHasStoodStill() {
+        Order order = bench.place("key");
+        outage(true, 1000, 1);
+        Order before = bench.read(order);
+        bench.wallMillis += 60_000;
+        Order after = bench.read(order);
+
+        assertThat(before.getNextAttemptAt()).isPositive();
+        assertThat(after.getNextAttemptAt()).isZero();
+        assertThat(after.getVersion()).isGreaterThan(before.getVersion());
+        assertThat(bench.read(order)).isEqualTo(after);
+
+        outage(true, 1000, 2);
+        assertThat(bench.read(order).getNextAttemptAt()).isGreaterThan(bench.wallMillis);
+    }
+
+    @Test
     void aParkedReplayThatResumesNothingLeavesItsOrderMoving() {
         RulesBench shop = new RulesBench(1, 10);
         Order order = shop.place("key");

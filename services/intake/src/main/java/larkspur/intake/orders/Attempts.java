@@ -18,6 +18,8 @@ import larkspur.rules.v1.OutageClock;
  * without a write, and since the clock is committed and only runs forward, so does what readers see.
  */
 final class Attempts {
+    /** A running outage clock is never this late. One that is has stood still, as while all nodes were down. */
+    private static final long TICK_SLACK_MILLIS = 2000;
 
     private Attempts() {}
 
@@ -55,9 +57,8 @@ final class Attempts {
         order.version += rounds + clock.getChanges() - order.outageChanges;
         order.reason = Steps.unavailable(countedStep(order));
         order.failingMillis = failing;
-        order.nextAttemptAt = clock.getDown()
-                ? clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing
-                : 0;
+        long next = clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing;
+        order.nextAttemptAt = clock.getDown() && next > order.countedAt - TICK_SLACK_MILLIS ? next : 0;
         countNow(tx, order, clock);
     }
 
@@ -96,8 +97,9 @@ final class Attempts {
     }
 
     /** Whether it shows a next attempt that is past, since it only waits for its turn or for that attempt's answer. */
-    static boolean hasPassedNextAttempt(Transaction tx, OrderState order) {
-        return order.nextAttemptAt != 0 && order.nextAttemptAt <= tx.wallMillis() && !isBehind(tx, order);
+    static boolean hasPassedNextAttempt(Transaction tx, ByteString key, OrderState order) {
+        long next = settled(tx, key, order).nextAttemptAt;
+        return next != 0 && next <= tx.wallMillis() - (isBehind(tx, order) ? TICK_SLACK_MILLIS : 0);
     }
 
     private static Step countedStep(OrderState order) {

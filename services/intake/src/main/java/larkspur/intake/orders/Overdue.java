@@ -36,7 +36,7 @@ final class Overdue {
         if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
-        if (Attempts.hasPassedNextAttempt(tx, state)) {
+        if (Attempts.hasPassedNextAttempt(tx, order.subject().key(), state)) {
             order.change(next -> next.nextAttemptAt = 0);
         }
         // After the clock has been set back, the wait is of unknown length.
