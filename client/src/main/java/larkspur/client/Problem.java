@@ -1,6 +1,7 @@
 package larkspur.client;
 
 import java.time.Duration;
+import java.util.Set;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import tools.jackson.core.JacksonException;
@@ -17,6 +18,11 @@ import tools.jackson.databind.node.MissingNode;
  * @param retryAfter zero if the answer named no time
  */
 public record Problem(int status, String code, String detail, String field, Duration retryAfter) {
+    private static final Set<String> API_CODES = Set.of("""
+            invalid_request unauthorized token_expired forbidden not_found method_not_allowed request_timeout not_stuck
+            not_dismissible stale_token unsafe too_large tls_required unsupported_media_type key_reused internal_error
+            backlog_full storage_full overloaded unavailable""".split("\\s"));
+
     /** Of a result that is not a success. */
     public static Problem of(HttpClient.Result result) {
         return switch (result) {
@@ -27,7 +33,7 @@ public record Problem(int status, String code, String detail, String field, Dura
                 String seconds = response.headers().get("retry-after");
                 yield new Problem(
                         response.status(),
-                        body.path("code").asString("http_" + response.status()),
+                        codeOf(response, body),
                         body.path("detail").asString(""),
                         body.hasNonNull("field") ? body.path("field").asString("") : "",
                         Duration.ofSeconds(
@@ -61,6 +67,15 @@ public record Problem(int status, String code, String detail, String field, Dura
         return status == 0
                 ? detail
                 : "%d %s %.400s".formatted(status, code, detail).strip();
+    }
+
+    /** A gateway's errors are often JSON with a code too. */
+    private static String codeOf(HttpResponse response, JsonNode body) {
+        String type = response.headers().get("content-type");
+        String code = body.path("code").asString("");
+        return type != null && type.startsWith("application/problem+json") && API_CODES.contains(code)
+                ? code
+                : "http_" + response.status();
     }
 
     private static JsonNode body(HttpResponse response) {

@@ -27,6 +27,7 @@ import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OrderClientTest {
@@ -103,6 +104,15 @@ class OrderClientTest {
     @ValueSource(ints = {400, 408, 429, 500, 503})
     void aProxysOwnAnswerDecidesNothing(int status) {
         answer(HttpResponse.of(status, "text/html", "<h1>Sorry</h1>".getBytes(UTF_8)), problem(503, "backlog_full"));
+
+        assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"application/json, internal_error", "application/problem+json, upstream_reset"})
+    void norDoesOneThatHasACode(String type, String code) {
+        byte[] body = "{\"code\": \"%s\"}".formatted(code).getBytes(UTF_8);
+        answer(HttpResponse.of(500, type, body), problem(503, "backlog_full"));
 
         assertThat(place(FIRST)).isInstanceOf(Placement.Undecided.class);
     }

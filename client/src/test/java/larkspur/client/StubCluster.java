@@ -65,7 +65,10 @@ final class StubCluster implements AutoCloseable {
     }
 
     static HttpResponse problem(int status, String code) {
-        return json(status, Map.of("code", code));
+        return HttpResponse.of(
+                status,
+                "application/problem+json",
+                json(status, Map.of("code", code)).body());
     }
 
     /** Returns once the node has closed its last connection. */

@@ -61,7 +61,10 @@ final class FakeShop implements AutoCloseable {
     }
 
     static HttpResponse problem(int status, String code) {
-        return json(status, Map.of("code", code));
+        return HttpResponse.of(
+                status,
+                "application/problem+json",
+                json(status, Map.of("code", code)).body());
     }
 
     private void serve(int server, Exchange exchange) {
