@@ -75,8 +75,9 @@ final class WorkloadFile {
         } catch (JacksonException e) {
             String line =
                     e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-            throw new LoadException(
-                    "Workload %s is not valid JSON%s: %s".formatted(nameOrFile, line, e.getOriginalMessage()), e);
+            // The parser's advice is for programmers.
+            String cause = e.getOriginalMessage().replaceFirst(": enable `.*", "");
+            throw new LoadException("Workload %s is not valid JSON%s: %s".formatted(nameOrFile, line, cause), e);
         } catch (IOException e) {
             throw new LoadException("Can't read workload " + nameOrFile + ": " + e, e);
         } catch (LoadException e) {
