@@ -64,6 +64,23 @@ describe("with a long retry budget", () => {
     await inspect(page, "orders-stale");
   });
 
+  test("an order that is no longer found is said to be, and the others are still read", async () => {
+    await cluster.setFaults("payment", [{ fault: "refuse" }]);
+    const older = await cluster.place("rita");
+    const lost = { ...older, id: older.id.replace(/^ord_./, "ord_7"), accepted_at: "2999-01-01T00:00:00.000Z" };
+    const page = await browser.open("about:blank", PHONE);
+    await page.route("**/orders?*", (route) => route.fulfill({ json: { orders: [lost, older], next_cursor: null } }), {
+      times: 1,
+    });
+    await page.goto(`${cluster.url(2)}/orders#token=${cluster.token("rita")}`);
+
+    await sees(page, "We can no longer find an order");
+    await cluster.setFaults("payment", []);
+    await sees(page, "You were charged $39.98.");
+    assert.equal(await page.getByRole("article").count(), 1);
+    assert.equal(await showing(page, "We can't reach the shop"), 0);
+  });
+
   test("an expired hold and a charge that is being checked have words of their own", async () => {
     const order = await cluster.place("wanda");
     const stuck = { ...order, status: "stuck", step: "stock", hold: "unknown" };

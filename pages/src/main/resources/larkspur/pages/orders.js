@@ -45,6 +45,7 @@ function takeToken() {
       readAt: new Map(),
       followed: new Set(),
       loaded: false,
+      lost: false,
       older: null,
       wanted: Number(fragment.get("orders")),
     };
@@ -62,15 +63,21 @@ function tellShop() {
   parent.postMessage({ listed: account?.loaded ? account.orders.size : null }, "*");
 }
 
-/** The answer, or null after noting why there is none. */
-async function read(from, path) {
+/** The answer about one order or a page of them, or null after noting why there is none. */
+async function read(from, id, query = "") {
   const bearer = token.get();
   try {
-    const answer = await request(url`/v1/customers/${from.customer}/orders` + path, { bearer });
+    const answer = await request(url`/v1/customers/${from.customer}/orders` + (id ? url`/${id}` : "") + query, {
+      bearer,
+    });
     from.trouble = from.trouble === "expired" ? from.trouble : null;
     return answer;
   } catch (failure) {
-    if (bearer === token.get()) {
+    if (id && failure.status === 404 && failure.code === "not_found") {
+      // A restore has lost it. Its last words about money may no longer be true.
+      from.lost ||= from.orders.has(id);
+      from.orders.delete(id);
+    } else if (bearer === token.get()) {
       from.trouble = [400, 401, 403].includes(failure.status) ? "expired" : "unreachable";
     }
     return null;
@@ -95,7 +102,7 @@ function newestFirst(from) {
 }
 
 async function list(from, cursor = "") {
-  const page = await read(from, url`?limit=${PAGE}&cursor=${cursor}`);
+  const page = await read(from, null, url`?limit=${PAGE}&cursor=${cursor}`);
   if (!page) {
     update(from);
     return;
@@ -137,7 +144,7 @@ async function refresh(from) {
     if (from !== account || from.trouble) {
       return;
     }
-    const order = from.readAt.get(id) < began && (await read(from, url`/${id}`));
+    const order = from.readAt.get(id) < began && (await read(from, id));
     if (order) {
       learn(from, order);
     }
@@ -159,7 +166,7 @@ function update(from) {
 
 async function follow(from, { id, version }) {
   from.followed.add(id);
-  const order = await read(from, url`/${id}?after_version=${version}&wait=20s`);
+  const order = await read(from, id, url`?after_version=${version}&wait=20s`);
   if (order) {
     learn(from, order);
   }
@@ -197,7 +204,10 @@ function warning() {
       return html`<p class="notice warn"><strong>We can't reach the shop just now.</strong>
         What you see may be out of date. We'll keep trying.</p>`;
     default:
-      return "";
+      return account?.lost
+        ? html`<p class="notice warn"><strong>We can no longer find an order that was shown here.</strong>
+            Please ask the shop about it before you order again.</p>`
+        : "";
   }
 }
 
@@ -206,7 +216,7 @@ function orders() {
     return html`<p class="card empty"><strong>Open this page from the shop.</strong> Its link shows us who you are.</p>`;
   }
   if (account.orders.size === 0) {
-    return account.loaded
+    return account.loaded && !account.lost
       ? html`<p class="card empty"><strong>No orders yet.</strong> When you place one, it will appear here.</p>`
       : "";
   }
