@@ -58,7 +58,9 @@ final class ClusterEndpoints {
         List<String> behind = report.get().getReplicasList().stream()
                 .filter(replica -> !replica.getReady())
                 .map(replica -> replica.getService() + " of shard " + replica.getShard()
-                        + (replica.getDamaged() ? " (its rows are damaged, and no peer has sent sound ones)" : "")
+                        + (replica.getDamaged()
+                                ? " (its rows are damaged, and it needs a peer's copy and room for it)"
+                                : "")
                         + (replica.getWaitingForCount() == 0
                                 ? ""
                                 : " (waiting for nodes " + replica.getWaitingForList() + ")"))

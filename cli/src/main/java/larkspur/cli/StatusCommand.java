@@ -118,7 +118,7 @@ final class StatusCommand implements Callable<Integer> {
         String damaged = Table.few(node.damagedReplicas().map(Moves::name));
         if (!damaged.isEmpty()) {
             out.printf(
-                    "Node %s has damaged rows in %s, and waits for a peer with sound ones.%n",
+                    "Node %s has damaged rows in %s, and needs a peer's copy and room for it. Its log says which is missing.%n",
                     node.json().path("id"), damaged);
         }
         node.replicas()

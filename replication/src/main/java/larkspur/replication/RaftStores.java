@@ -248,7 +248,8 @@ public final class RaftStores implements Stores {
     private void reportDamaged() {
         List<GroupId> before = damaged;
         damaged = replicas.values().stream()
-                .filter(replica -> !fetcher.isFetchingFor(replica) && !replica.isUsingFolder())
+                .filter(replica ->
+                        !fetcher.isFetchingFor(replica) && !fetcher.lacksRoomFor(replica) && !replica.isUsingFolder())
                 .map(Replica::status)
                 .filter(ReplicaStatus::damaged)
                 .map(ReplicaStatus::id)

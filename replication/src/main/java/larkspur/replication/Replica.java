@@ -434,6 +434,13 @@ final class Replica {
         }
     }
 
+    /** Deletes rows that a snapshot is about to replace, for its room. */
+    void dropRows(Runnable done) {
+        LOG.warn("Deleting the old rows of {} to make room for a snapshot. Two peers have sound ones", group.name());
+        suspend();
+        reopen(folder::drop, done);
+    }
+
     private void reopen(Supplier<Rows> next, Runnable done) {
         Rows old = rows;
         host.rowsWorker.call(

@@ -3,6 +3,7 @@ package larkspur.replication;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
  * Pulls snapshots, for one of the node's replicas at a time and one chunk at a time. A large one takes longer than its source
  * keeps its log, so it comes in rounds. Each fetches only the files that are new, until a round is short enough that the log
  * still goes on from it. One whose source falls silent is put aside, and goes on from where it was if that source comes back.
+ *
+ * <p>The replica's own rows stay until the snapshot is whole. If both don't fit, they go first, but only once two peers have read
+ * their own through.
  */
 final class SnapshotFetcher {
     static final int PATIENCE_PULSES = 5 * Pulse.PER_SECOND;
@@ -61,11 +65,18 @@ final class SnapshotFetcher {
         }
         LOG.info("Fetching a snapshot of {} from node {}", replica.name(), source);
         aside.remove(replica.name());
-        boolean resumes =
-                earlier != null && earlier.transfer.replica.equals(replica) && earlier.transfer.source == source;
-        transfer = earlier != null && resumes ? earlier.transfer : new Transfer(replica, source);
-        transfer.roundsLeft = MOST_ROUNDS;
-        transfer.nextRound();
+        boolean resumes = earlier != null
+                && earlier.transfer.replica.equals(replica)
+                && earlier.transfer.source == source
+                && !earlier.transfer.isSecondOffer;
+        transfer = earlier != null && resumes ? earlier.transfer : new Transfer(replica, source, false);
+        transfer.begin();
+    }
+
+    /** Whether the replica's last try was put off because this node's disk has no room. */
+    boolean lacksRoomFor(Replica replica) {
+        Aside earlier = aside.get(replica.name());
+        return earlier != null && earlier.restPulses == REST_FOR_ROOM_PULSES;
     }
 
     boolean isFetchingFor(Replica replica) {
@@ -101,6 +112,10 @@ final class SnapshotFetcher {
         private final Replica replica;
         private final int source;
         private final String folder;
+
+        /** Another peer has just offered sound rows, which would fit only in place of the replica's own. */
+        private final boolean isSecondOffer;
+
         private final long startedAt = host.pulse.now();
 
         /** How much of each file is on the disk. A file is in here once it exists. */
@@ -118,13 +133,19 @@ final class SnapshotFetcher {
         private long fetchedBytes;
         private int roundsLeft;
 
-        Transfer(Replica replica, int source) {
+        Transfer(Replica replica, int source, boolean isSecondOffer) {
+            this.isSecondOffer = isSecondOffer;
             this.replica = replica;
             this.source = source;
             this.folder = replica.folder().incoming();
         }
 
-        void nextRound() {
+        void begin() {
+            roundsLeft = MOST_ROUNDS;
+            nextRound();
+        }
+
+        private void nextRound() {
             // A round that was never answered keeps its number, since the source may have done the work for it.
             round = round.toBuilder()
                     .setNumber(manifest.getRound().getNumber() + 1)
@@ -153,11 +174,21 @@ final class SnapshotFetcher {
                     replica.send(source, requestForRound());
                 }
             } else if (host.pulse.now() - heardAt > PATIENCE_PULSES) {
-                LOG.warn("Node {} stopped sending its snapshot of {}", source, replica.name());
-                putAside(REST_PULSES);
+                giveUpSource();
             } else if (host.pulse.now() - askedAt > Pulse.PER_SECOND / 4) {
                 askedAt = host.pulse.now();
                 replica.send(source, unanswered);
+            }
+        }
+
+        private void giveUpSource() {
+            if (isSecondOffer && manifest.getFilesCount() == 0) {
+                unanswered = null;
+                waitForRoom("this disk has no room for it beside the old rows, which stay as node %d has offered none"
+                        .formatted(source));
+            } else {
+                LOG.warn("Node {} stopped sending its snapshot of {}", source, replica.name());
+                putAside(REST_PULSES);
             }
         }
 
@@ -194,14 +225,34 @@ final class SnapshotFetcher {
                     () -> {
                         try {
                             work.run();
-                            return wantedBytes <= StoreFolder.spareBytes(disk)
-                                    ? then
-                                    : () -> waitForRoom("the disk has no room for it");
+                            long missingBytes = wantedBytes - StoreFolder.spareBytes(disk);
+                            if (missingBytes <= 0) {
+                                return then;
+                            }
+                            boolean fitsInstead =
+                                    missingBytes <= replica.folder().sizeOfRows();
+                            return () -> makeRoom(missingBytes, fitsInstead, then);
                         } catch (StorageFailure failure) {
                             return () -> waitForRoom(String.valueOf(failure.getMessage()));
                         }
                     },
                     Runnable::run);
+        }
+
+        private void makeRoom(long missingBytes, boolean fitsInstead, Runnable then) {
+            List<Integer> others = replica.group().members().getVotersList().stream()
+                    .filter(node -> node != source && node != replica.group().self())
+                    .toList();
+            if (!fitsInstead || others.isEmpty() || !replica.needs(Positions.read(manifest.getPosition()))) {
+                waitForRoom("this disk needs %d MiB more for it".formatted(Math.ceilDiv(missingBytes, 1 << 20)));
+            } else if (isSecondOffer) {
+                replica.dropRows(then);
+            } else {
+                Transfer second =
+                        new Transfer(replica, others.get(host.machine.random().nextInt(others.size())), true);
+                transfer = second;
+                second.begin();
+            }
         }
 
         private void waitForRoom(String reason) {

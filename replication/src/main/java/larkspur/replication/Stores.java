@@ -54,7 +54,7 @@ public interface Stores {
      * One replica, for operators.
      *
      * @param ready it has caught up and votes
-     * @param damaged its rows can't be used, and no peer has sent it sound ones yet
+     * @param damaged its rows can't be used, and it has not fetched sound ones yet
      * @param waitingFor the nodes that must answer before it can take part
      * @param members the latest that it knows to be committed
      */

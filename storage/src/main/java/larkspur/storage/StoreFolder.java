@@ -1,6 +1,7 @@
 package larkspur.storage;
 
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,6 +72,14 @@ public final class StoreFolder {
         LOG.error("{}. This replica serves nothing until a peer has sent it sound rows", damage.getMessage());
         markDamaged();
         return Rows.lost(engine.lastCheckpoint(path(ROWS)));
+    }
+
+    /** Deletes the rows, which must be closed, to make room for a snapshot. Their manifest stays, and says how far they had got. */
+    public Rows drop() {
+        markDamaged();
+        Position checkpoint = engine.lastCheckpoint(path(ROWS));
+        filesOfRows().forEach(disk::delete);
+        return Rows.lost(checkpoint);
     }
 
     /** Replaces the rows, which must be closed, with the incoming snapshot, whose files must be synced. */
@@ -153,11 +162,16 @@ public final class StoreFolder {
         }
     }
 
-    private long sizeOfRows() {
+    private Stream<String> filesOfRows() {
         return disk.list(path(ROWS)).stream()
                 .filter(name -> name.endsWith(Database.IMMUTABLE_SUFFIX))
-                .mapToLong(name -> {
-                    try (Disk.File file = disk.open(path(ROWS) + "/" + name)) {
+                .map(name -> path(ROWS) + "/" + name);
+    }
+
+    public long sizeOfRows() {
+        return filesOfRows()
+                .mapToLong(path -> {
+                    try (Disk.File file = disk.open(path)) {
                         return file.size();
                     }
                 })

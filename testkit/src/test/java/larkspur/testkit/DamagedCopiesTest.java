@@ -110,6 +110,49 @@ class DamagedCopiesTest {
         office.checkEveryReplica();
     }
 
+    /** Leaves room for the log and checkpoints, but for only a part of a second copy of the rows. */
+    private SimulatedDisk leaveNoRoomForACopy(int node) {
+        SimulatedDisk disk = office.cluster.disk(node);
+        long rowBytes = disk.list(ROWS).stream()
+                .mapToLong(name -> disk.open(ROWS + "/" + name).size())
+                .sum();
+        disk.setCapacity((disk.usedBytes() + rowBytes * 3 / 4) * 10 / 9);
+        return disk;
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rowsThatAreDamagedOrFarBehindMakeRoomForTheirPeersCopy(boolean damaged) {
+        office.run(60);
+        office.cluster.kill(2);
+        if (damaged) {
+            spoilRows(2);
+        } else {
+            office.run(20);
+        }
+        SimulatedDisk disk = leaveNoRoomForACopy(2);
+        office.cluster.start(2);
+        office.run(5);
+        assertThat(office.isReady(2)).isTrue();
+        disk.setCapacity(Long.MAX_VALUE);
+        office.checkEveryReplica();
+    }
+
+    @Test
+    void butNotWhileOnlyOnePeerHasSoundOnes() {
+        office.run(60);
+        office.cluster.kill(2);
+        spoilRows(1);
+        spoilRows(2);
+        SimulatedDisk disk = leaveNoRoomForACopy(2);
+        List<String> files = disk.list(ROWS);
+        office.cluster.start(2);
+        office.run(10);
+        assertThat(disk.list(ROWS)).isEqualTo(files);
+        disk.setCapacity(Long.MAX_VALUE);
+        office.checkEveryReplica();
+    }
+
     @Test
     void aReadErrorThatPassesCostsNothing() {
         office.nodes.stream().map(office.cluster::disk).forEach(disk -> disk.makeUnreadable(oldest(disk, ROWS), 20));
