@@ -145,10 +145,12 @@ class DamagedCopiesTest {
         spoilRows(1);
         spoilRows(2);
         SimulatedDisk disk = leaveNoRoomForACopy(2);
+        SimulatedDisk other = leaveNoRoomForACopy(1);
         List<String> files = disk.list(ROWS);
         office.cluster.start(2);
         office.run(10);
         assertThat(disk.list(ROWS)).isEqualTo(files);
+        other.setCapacity(Long.MAX_VALUE);
         disk.setCapacity(Long.MAX_VALUE);
         office.checkEveryReplica();
     }
