@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +17,6 @@ import larkspur.cli.Storefront.Basket;
 import larkspur.node.NodeSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** What a start refuses, and what it lets other users of the machine read. */
@@ -214,9 +215,6 @@ class StartingIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The rehearsal runs before the node starts its replicas",
-            withExceptions = AssertionError.class)
     void aRestartedNodeHearsItsPeersWhileItWarmsUp() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=1")) {
             cluster.kill(0);
@@ -226,9 +224,49 @@ class StartingIT {
                         .until(() -> Files.exists(data(cluster, 0).resolve("rehearsal")));
                 assertThat(Ports.obstacleToBinding(cluster.url(0).getPort() + NodeSettings.PEER_PORT_OFFSET))
                         .isPresent();
+
+                Api peer = new Api(
+                        List.of(cluster.url(1)),
+                        cluster.file().path("operator_key").asString(),
+                        cluster.trust());
+                await().atMost(Run.PATIENCE)
+                        .until(() -> peer.get("/v1/cluster")
+                                        .at("/nodes/0/replicas")
+                                        .valueStream()
+                                        .filter(replica -> replica.path("ready").asBoolean())
+                                        .count()
+                                == 2);
+                if (peer.get("/v1/cluster").at("/nodes/0/ready").asBoolean()) {
+                    assertThat(Api.isOk(cluster.url(0).resolve("/livez"))).isTrue();
+                }
             } finally {
                 warming.destroyForcibly().waitFor();
             }
+        }
+    }
+
+    @Test
+    void aNodeThatCannotOpenItsPortAfterItsWarmUpFails() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+            cluster.kill(0);
+            try (var _ = new ServerSocket(cluster.url(0).getPort(), 1, InetAddress.getLoopbackAddress())) {
+                Process node = start(cluster, 0, option -> option.replace("--warm-up=0s", "--warm-up=4s"));
+                await().atMost(Run.PATIENCE).until(() -> !node.isAlive());
+                assertThat(node.exitValue()).isNotZero();
+            }
+        }
+    }
+
+    /** A node that joined would otherwise ask the founders for their settings while their ports are still closed. */
+    @Test
+    void whileNoOtherNodeWorksAJoinedNodeWarmsUpBeforeItAsksForItsSettings() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+            cluster.run("up", "--nodes=4", "--warm-up=0s").succeeded();
+            cluster.run("down").succeeded();
+            start(cluster, 3, option -> option.replace("--warm-up=0s", "--warm-up=4s"));
+            Path log = Path.of(cluster.node(3).path("log").asString());
+            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("Started "));
+            assertThat(log).content().containsSubsequence("Warmed up", "Starting with the settings of the last start");
         }
     }
 

@@ -68,7 +68,13 @@ final class DiskRoom {
     }
 
     boolean isShort() {
-        return ofRows().isShort() || ofLog().isShort();
+        return isShortWith(0);
+    }
+
+    /** Whether it would be short with this much more beside the rows. */
+    boolean isShortWith(long bytes) {
+        Space rows = ofRows();
+        return new Space(rows.totalBytes, rows.freeBytes - bytes).isShort() || ofLog().isShort();
     }
 
     boolean isFilling() {

@@ -71,7 +71,7 @@ public final class NodeCommand implements Callable<Integer> {
             defaultValue = "20s",
             paramLabel = "TIME",
             description =
-                    "The longest that it prepares its log and warms its JVM up on made-up orders before it starts; 0s for none"
+                    "The longest that it prepares its log and warms its JVM up on made-up orders before it takes requests; 0s for none"
                             + " (default: ${DEFAULT-VALUE}).")
     Duration warmUp;
 
@@ -98,10 +98,10 @@ public final class NodeCommand implements Callable<Integer> {
         if (joining.members.isEmpty()) {
             NodeSettings settings = settings();
             Security security = checked(() -> tls.open(settings));
-            claimAsFounder(settings, security);
+            Optional<Welcome> running = claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            WarmUp.run(dataDir, room, warmUp);
-            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room);
+            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, showsClusterAtWork(running));
+            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -110,7 +110,8 @@ public final class NodeCommand implements Callable<Integer> {
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            WarmUp.run(dataDir, room, warmUp);
+            boolean clusterWorks = warmUp.isPositive() && showsClusterAtWork(applicant.enquire(security.members()));
+            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, clusterWorks);
             Welcome welcome = applicant.enter(security.members());
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
@@ -122,13 +123,19 @@ public final class NodeCommand implements Callable<Integer> {
                     Optional.of(new Admission(applicant, welcome, security.members())),
                     archive,
                     feed,
-                    room);
+                    room,
+                    begun);
         }
         return 0;
     }
 
-    /** Ties the data folder to the cluster, unless the folder or the other founders speak against it. */
-    private void claimAsFounder(NodeSettings settings, Security security) throws IOException, InterruptedException {
+    private static boolean showsClusterAtWork(Optional<Welcome> answer) {
+        return answer.filter(Welcome::getConfirmed).isPresent();
+    }
+
+    /** Ties the data folder to the cluster, unless the folder or the other founders speak against it. Returns what a running node said. */
+    private Optional<Welcome> claimAsFounder(NodeSettings settings, Security security)
+            throws IOException, InterruptedException {
         List<URI> others = new ArrayList<>(settings.cluster().nodes());
         others.remove(settings.id());
         Applicant asker =
@@ -144,6 +151,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
         try {
             RegionMoves.settle(settings, running.map(Applicant::settingsOf), security.providers());
+            return running;
         } catch (RegionMoves.Refusal e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
         }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
@@ -19,6 +20,7 @@ import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.LetterCounts;
 import larkspur.pages.Pages;
+import larkspur.platform.Disk;
 import larkspur.platform.MemoryBudget;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
@@ -42,7 +44,11 @@ final class NodeProcess {
 
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
-    private record Running(Node node, HttpApi api, HttpServer server) {}
+    private static final String WARMING_UP = "It is warming up, and opens its HTTP port afterwards.";
+
+    /** @param server empty until the warm-up is over */
+    private record Running(
+            Node node, Disk disk, HttpApi api, Reception reception, AtomicReference<Optional<HttpServer>> server) {}
 
     private NodeProcess() {}
 
@@ -64,7 +70,8 @@ final class NodeProcess {
             Optional<Admission> admission,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
-            DiskRoom room)
+            DiskRoom room,
+            WarmUp warmUp)
             throws InterruptedException {
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
@@ -83,14 +90,33 @@ final class NodeProcess {
                 regions,
                 settings.clusterSecret(),
                 security.identity());
-        Running running = loop.call(
-                () -> start(settings, security, admission, archive, feed, room, loop, pace, network, regions));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(loop, running), "stop"));
-        LOG.info("Started {}", settings);
-        if (admission.isPresent()) {
-            admission.get().awaitFounder(current -> loop.execute(() -> takeLate(current, settings.cluster(), running)));
+        Running running = loop.call(() -> {
+            Running started = start(settings, security, admission, archive, feed, room, loop, pace, network, regions);
+            if (warmUp.isPending()) {
+                started.node.stores().setWarmingUp(true);
+            } else {
+                listen(settings, security, loop, started);
+            }
+            return started;
+        });
+        Thread hook = new Thread(() -> stop(loop, running), "stop");
+        Runtime.getRuntime().addShutdownHook(hook);
+        try {
+            if (warmUp.isPending()) {
+                warmUp.finish(running.disk);
+                loop.call(() -> listen(settings, security, loop, running));
+            }
+            LOG.info("Started {}", settings);
+            if (admission.isPresent()) {
+                admission
+                        .get()
+                        .awaitFounder(current -> loop.execute(() -> takeLate(current, settings.cluster(), running)));
+            }
+            Thread.currentThread().join();
+        } finally {
+            // It would turn a failure's exit code into 0.
+            Runtime.getRuntime().removeShutdownHook(hook);
         }
-        Thread.currentThread().join();
     }
 
     /** Keys can change while it runs. For any other setting it has to be restarted, and says so. */
@@ -165,6 +191,18 @@ final class NodeProcess {
         security.report(registry);
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
+        Reception reception = new Reception(
+                settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
+        Running running = new Running(node, folder.disk(), api, reception, new AtomicReference<>(Optional.empty()));
+        node.cluster().addToReports(report -> {
+            if (running.server.get().isEmpty()) {
+                report.setDoubt(WARMING_UP);
+            }
+        });
+        return running;
+    }
+
+    private static HttpServer listen(NodeSettings settings, Security security, NettyLoop loop, Running running) {
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -172,17 +210,12 @@ final class NodeProcess {
                         URI.create(settings.profile().getUrl()).getPort()),
                 security.identity(),
                 HttpApi.MAX_BODY_BYTES,
-                new Reception(
-                        settings,
-                        admission.isEmpty(),
-                        regions.regions(),
-                        list,
-                        node.directory(),
-                        pace,
-                        new Pages(api)));
+                running.reception);
         server.paceStrangers();
-        server.countIn(node.cluster().budget());
-        return new Running(node, api, server);
+        server.countIn(running.node.cluster().budget());
+        running.server.set(Optional.of(server));
+        running.node.stores().setWarmingUp(false);
+        return server;
     }
 
     private static InetSocketAddress peer(String address) {
@@ -203,7 +236,8 @@ final class NodeProcess {
 
     private static void stop(NettyLoop loop, Running running) {
         CountDownLatch drained = new CountDownLatch(1);
-        loop.execute(() -> running.node.leave(() -> running.server.drain(drained::countDown)));
+        loop.execute(() -> running.node.leave(() ->
+                running.server.get().ifPresentOrElse(server -> server.drain(drained::countDown), drained::countDown)));
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
             LOG.info(orderly ? "Stopped" : "Stopped with requests still open");

@@ -14,16 +14,17 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
+import larkspur.platform.Disk;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Limits;
 import larkspur.saga.transactions.Surroundings;
-import larkspur.storage.FileDisk;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpHandler;
@@ -36,13 +37,13 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 
 /**
- * Warms the JVM up before the node starts. On one core, code that is not yet compiled carries a fraction of a node's load, so a
+ * Warms the JVM up before the node takes requests. On one core, code that is not yet compiled carries a fraction of a node's load, so a
  * node that took its shards back at once would turn their orders away. This runs a throw-away cluster of three on loopback, with
  * made-up shoppers and providers. It shares nothing with the real node but the compiled code.
  */
 final class Rehearsal {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-    private static final String FOLDER = "rehearsal";
+    static final String FOLDER = "rehearsal";
     private static final int NODES = 3;
     private static final int SHOPPERS = 300;
     private static final int ENOUGH_ORDERS = 30_000;
@@ -59,25 +60,22 @@ final class Rehearsal {
 
     private Rehearsal() {}
 
-    /** Returns how many orders were confirmed, once that is enough or the time is up. */
-    static int run(Path dataDir, Duration longest) throws InterruptedException {
+    /** Returns how many orders were confirmed, once that is enough, the time is up or the disk has no more room. */
+    static int run(Disk disk, Path dataDir, Duration longest, BooleanSupplier hasRoom) throws InterruptedException {
         long endNanos = System.nanoTime() + longest.toNanos();
         LOG.info("Warming up, for {} s at most", longest.toSeconds());
-        // This also refuses at once a folder that another node is using.
-        try (FileDisk disk = new FileDisk(dataDir)) {
-            disk.delete(FOLDER);
-            Rehearsal rehearsal = new Rehearsal();
-            int confirmed = rehearsal.play(dataDir.resolve(FOLDER), endNanos);
-            disk.delete(FOLDER);
-            LOG.info("Warmed up on {} made-up orders", confirmed);
-            return confirmed;
-        }
+        disk.delete(FOLDER);
+        int confirmed = new Rehearsal()
+                .play(dataDir.resolve(FOLDER), () -> System.nanoTime() - endNanos < 0 && hasRoom.getAsBoolean());
+        disk.delete(FOLDER);
+        LOG.info("Warmed up on {} made-up orders", confirmed);
+        return confirmed;
     }
 
-    private int play(Path folder, long endNanos) throws InterruptedException {
+    private int play(Path folder, BooleanSupplier goOn) throws InterruptedException {
         try (loop) {
             loop.call(() -> start(folder));
-            while (System.nanoTime() - endNanos < 0 && loop.call(extras::confirmed) < ENOUGH_ORDERS) {
+            while (goOn.getAsBoolean() && loop.call(extras::confirmed) < ENOUGH_ORDERS) {
                 Thread.sleep(LOOK);
             }
             networks.forEach(PeerNetwork::close);

@@ -2,41 +2,77 @@ package larkspur.node;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import larkspur.platform.Disk;
 import larkspur.replication.Limits;
 import larkspur.storage.FileDisk;
 import larkspur.storage.SpareSegments;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What a node does before it starts, so that a sale finds nothing cold: it writes its log's files, and has its code compiled. */
-final class WarmUp {
+/**
+ * What a node does before it takes requests, so that a sale finds nothing cold: it writes its log's files, and has its code compiled.
+ *
+ * @param left how long it may still rehearse, once its replicas run
+ */
+record WarmUp(Path dataDir, DiskRoom room, Duration left) {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
 
-    private WarmUp() {}
+    /** More than a rehearsal writes between two measurements of the folder. */
+    private static final long REHEARSAL_MARGIN_BYTES = 32 << 20;
 
-    /** The log gets half of the time at most. A slow disk does the rest at later starts, or as the log grows. */
-    static void run(Path dataDir, DiskRoom room, Duration longest) throws InterruptedException {
+    /**
+     * Does all that must come before the node's start. The log gets half of the time at most. A slow disk does the rest at later
+     * starts, or as the log grows.
+     *
+     * @param clusterWorks whether another node has shown that. Groups then have no vote to spare, so this node's replicas start
+     *     first. If all nodes start together they don't, since each asks the others' HTTP ports for its settings
+     */
+    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean clusterWorks)
+            throws InterruptedException {
         long startNanos = System.nanoTime();
-        // Even with no time to add spares, those that a smaller log has no use for must go.
-        prepareLog(dataDir, room, longest.dividedBy(2));
-        room.measure();
-        if (longest.isPositive() && !room.isShort()) {
-            Rehearsal.run(dataDir, longest.minusNanos(System.nanoTime() - startNanos));
+        boolean replicasFirst = clusterWorks && !DataFolder.isEmpty(dataDir);
+        // This also refuses at once a folder that another node is using.
+        try (FileDisk disk = new FileDisk(dataDir)) {
+            // A node that was stopped in its rehearsal has left these files.
+            disk.delete(Rehearsal.FOLDER);
+            // Even with no time to add spares, those that a smaller log has no use for must go.
+            prepareLog(disk, room, longest.dividedBy(2));
+            room.measure();
+            WarmUp rest = new WarmUp(dataDir, room, longest.minusNanos(System.nanoTime() - startNanos));
+            if (replicasFirst) {
+                return rest;
+            }
+            rest.finish(disk);
+            return new WarmUp(dataDir, room, Duration.ZERO);
         }
     }
 
-    private static void prepareLog(Path dataDir, DiskRoom room, Duration longest) {
+    boolean isPending() {
+        return left.isPositive();
+    }
+
+    /** Blocks for the time that is left at most. */
+    void finish(Disk disk) throws InterruptedException {
+        if (isPending() && hasRoom()) {
+            Rehearsal.run(disk, dataDir, left, this::hasRoom);
+            room.measure();
+        }
+    }
+
+    private boolean hasRoom() {
+        return !room.isShortWith(REHEARSAL_MARGIN_BYTES);
+    }
+
+    private static void prepareLog(Disk disk, DiskRoom room, Duration longest) {
         long endNanos = System.nanoTime() + longest.toNanos();
         Limits limits = room.limits();
-        try (FileDisk disk = new FileDisk(dataDir)) {
-            int added = SpareSegments.prepare(
-                    disk,
-                    limits.segmentBytes(),
-                    limits.keptSegments(),
-                    () -> System.nanoTime() - endNanos < 0 && room.canSpare(limits.segmentBytes()));
-            if (added > 0) {
-                LOG.info("Prepared {} segments of the log", added);
-            }
+        int added = SpareSegments.prepare(
+                disk,
+                limits.segmentBytes(),
+                limits.keptSegments(),
+                () -> System.nanoTime() - endNanos < 0 && room.canSpare(limits.segmentBytes()));
+        if (added > 0) {
+            LOG.info("Prepared {} segments of the log", added);
         }
     }
 }

@@ -60,7 +60,7 @@ class DiskRoomTest {
         }
         fill(root.resolve("log-spares"), 50);
         DiskRoom room = new DiskRoom(root, LIMIT);
-        WarmUp.run(root, room, Duration.ZERO);
+        WarmUp.begin(root, room, Duration.ZERO, false);
         assertThat(room.isFilling()).isFalse();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import larkspur.storage.FileDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +18,10 @@ class RehearsalTest {
         Files.createDirectories(dataDir.resolve("rehearsal/node-0/left-by-a-crash"));
         Files.writeString(dataDir.resolve("layout"), "the real node's");
 
-        assertThat(Rehearsal.run(dataDir, Duration.ofSeconds(12))).isPositive();
+        try (FileDisk disk = new FileDisk(dataDir)) {
+            assertThat(Rehearsal.run(disk, dataDir, Duration.ofSeconds(12), () -> true))
+                    .isPositive();
+        }
 
         assertThat(dataDir.toFile().list()).containsExactlyInAnyOrder("layout", "storage.lock");
     }
