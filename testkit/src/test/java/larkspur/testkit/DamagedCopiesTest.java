@@ -141,12 +141,14 @@ class DamagedCopiesTest {
     @Test
     void butNotWhileOnlyOnePeerHasSoundOnes() {
         office.run(60);
+        office.cluster.kill(1);
         office.cluster.kill(2);
         spoilRows(1);
         spoilRows(2);
         SimulatedDisk disk = leaveNoRoomForACopy(2);
         SimulatedDisk other = leaveNoRoomForACopy(1);
         List<String> files = disk.list(ROWS);
+        office.cluster.start(1);
         office.cluster.start(2);
         office.run(10);
         assertThat(disk.list(ROWS)).isEqualTo(files);
