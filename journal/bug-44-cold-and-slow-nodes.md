@@ -4,7 +4,7 @@
 
 All figures are from one run each of three nodes at 300 orders a second, on a machine whose 32 cores had a load of 40 to 60. The shoppers follow the map, and try the next node at once if one fails.
 
-## A restarted node does not vote for 20 s: a fix was undone
+## A restarted node does not vote for 20 s: fixed at the second try
 
 **How it showed.** Node 0 was restarted, and node 1 frozen 6 s later. None of eight orders was accepted.
 
@@ -16,8 +16,16 @@ At first a cold leader gave way to any warm peer. After a power cut on all nodes
 
 **Why it was undone.** A new model tester ran it with the default warm-up, where our scripts use none, and found three new bugs. A joiner asked its founders before their HTTP ports were open, so after a restart of all
 nodes it ran on its old settings and keys, and at new addresses the cluster never came back. A node that couldn't open its port exited 0, because the shutdown hook was now added first. And `status` called a node `ready` while its port was closed.
-The first still shows without the change if all are started at once (bug-40-new-addresses.md), but the change made it certain. Together that is worse than 18 s of refusals. The way forward is to let `Admission.awaitFounder` ask the `--join` members, keep a failure's exit code, and report the warm-up. `Stores.setWarmingUp` stays for that, and no node calls it yet.
-`StartingIT.aRestartedNodeHearsItsPeersWhileItWarmsUp` is expected to fail.
+The first still shows without the change if all are started at once (bug-40-new-addresses.md), but the change made it certain. Together that is worse than 18 s of refusals.
+
+**Fix.** The replicas start first only if another node answers that it is *confirmed*, and so that the cluster is at work. When all nodes restart nobody does, and each warms up before it asks for anything, as before.
+A node that fails takes its shutdown hook away, and one whose port is still closed reports that, so `status` does not call it `ready`. The rehearsal ends early if it would make the disk short, since it now shares that with live replicas.
+
+With the default warm-up, on four nodes, a founder and then a joined node were restarted, and a peer frozen 7 s later. All 24 orders were accepted while their ports were closed.
+
+**Tests.** `StartingIT.aRestartedNodeHearsItsPeersWhileItWarmsUp` failed before. It, `aNodeThatCannotOpenItsPortAfterItsWarmUpFails` and `whileNoOtherNodeWorksAJoinedNodeWarmsUpBeforeItAsksForItsSettings` guard against the three bugs of the first try.
+
+**Cost.** The rehearsal shares the core with a follower's work. A node that reaches no confirmed node's HTTP port still warms up first.
 
 ## A slow disk kept its shards
 
@@ -40,9 +48,9 @@ was over before its votes could be back. It is now 375 ms and not 250, and the w
 | 20s, the default of `node` | 113 ms | 601 ms | 50 ms | 161 ms |
 | 0s, the default of `up` | 1.9 s | 2.7 s | **657 ms** | 1.0 s |
 
-So the promise was missed only without a warm-up, which is how the outside check restarts nodes. A node let callers in before it had reached its peers, and held them. That change opened its port once its replicas know their leaders.
+So the promise was missed only without a warm-up, which is how the outside check restarts nodes. A node let callers in before it had reached its peers, and held them. That change opened its port once its replicas knew their leaders, which the second try leaves out.
 What is left is the first two seconds of a JVM that has loaded and compiled nothing. Giving `up`'s founders a warm-up would mend that, but slows every start of a local cluster, and there was no time left to try it against all that start one.
 
-**Tests.** `UnfitLeaderTest`. `LineupTest` is expected to fail, for what is left. No test in the project shows the order of a real node's start; a script on real processes did.
+**Tests.** `UnfitLeaderTest`. `LineupTest` is expected to fail, for what is left.
 
 **Cost.** A split vote is repeated a little later.
