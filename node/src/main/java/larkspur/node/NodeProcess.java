@@ -144,7 +144,14 @@ final class NodeProcess {
         network.onDuplicate(NodeProcess::stopAsDuplicate);
         RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
         DiskStores folder = new DiskStores(
-                loop, loop.ticker(), network, settings.id(), settings.dataDir(), random, room.limits(), room::isShort);
+                loop,
+                loop.ticker(),
+                network,
+                settings.id(),
+                settings.dataDir(),
+                random,
+                room.limits(),
+                room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
         admission.flatMap(Admission::map).ifPresent(map -> MapFile.save(folder.disk(), map));

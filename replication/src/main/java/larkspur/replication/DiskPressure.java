@@ -35,6 +35,10 @@ final class DiskPressure {
         return room;
     }
 
+    long marginBytes() {
+        return marginBytes;
+    }
+
     boolean stallsWrites() {
         return room != Room.ROOM_ENOUGH;
     }

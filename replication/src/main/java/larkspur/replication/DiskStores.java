@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
@@ -38,10 +38,10 @@ public final class DiskStores implements AutoCloseable {
 
     public DiskStores(
             Loop loop, Ticker ticker, Network network, int node, Path folder, RandomGenerator random, Limits limits) {
-        this(loop, ticker, network, node, folder, random, limits, () -> false);
+        this(loop, ticker, network, node, folder, random, limits, _ -> false);
     }
 
-    /** @param shortOfDisk whether orders are being refused for want of room. Any thread may ask */
+    /** @param shortWith whether orders would be refused for want of room, with so many more bytes on the disk. Any thread may ask */
     public DiskStores(
             Loop loop,
             Ticker ticker,
@@ -50,9 +50,9 @@ public final class DiskStores implements AutoCloseable {
             Path folder,
             RandomGenerator random,
             Limits limits,
-            BooleanSupplier shortOfDisk) {
+            LongPredicate shortWith) {
         disk = new FileDisk(folder);
-        merges = new Merges(usualMerges, reliefMerges, shortOfDisk);
+        merges = new Merges(usualMerges, reliefMerges, shortWith);
         SortedEngine engine = new SortedEngine(disk, merges);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
     }

@@ -518,7 +518,7 @@ final class Replica {
         return isVoter() && (installing || (leadership() != null && !isReady()));
     }
 
-    private boolean isVoter() {
+    boolean isVoter() {
         return group.members().getVotersList().contains(group.self());
     }
 

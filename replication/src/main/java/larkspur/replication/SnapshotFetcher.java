@@ -221,11 +221,21 @@ final class SnapshotFetcher {
             long wantedBytes = manifest.getFilesList().stream()
                     .mapToLong(file -> file.getSize() - fetched.getOrDefault(file, 0L))
                     .sum();
+            long wholeBytes = manifest.getFilesList().stream()
+                    .mapToLong(Manifest.File::getSize)
+                    .sum();
+            boolean isMove = !replica.isVoter() && !replica.group().lacksACopy();
+            // A repair may close the shop, but it leaves open orders the room to finish.
+            long keptBytes = replica.isVoter() ? 0 : 2 * host.pressure.marginBytes();
             host.snapshotWorker.<Runnable>call(
                     () -> {
                         try {
                             work.run();
-                            long missingBytes = wantedBytes - StoreFolder.spareBytes(disk);
+                            // A store also needs room to be merged. A node that is short shuts all its shards.
+                            if (isMove && host.machine.engine().isShortWith(wantedBytes + wholeBytes)) {
+                                return () -> waitForRoom("this disk would be short with one more store");
+                            }
+                            long missingBytes = wantedBytes + keptBytes - StoreFolder.spareBytes(disk);
                             if (missingBytes <= 0) {
                                 return then;
                             }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import larkspur.load.v1.Exchange;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
@@ -21,6 +22,8 @@ import org.junit.jupiter.api.Test;
 class FullDiskTest {
     private static final int ORDERS = 400;
     private static final int MIB = 1 << 20;
+    private static final int SHORT_BYTES = 16 * MIB;
+    private static final int JOINER = 3;
     private static final List<Integer> NODES = List.of(0, 1, 2);
 
     /** As a small disk has them: a short log, and all the usual memory. */
@@ -30,7 +33,8 @@ class FullDiskTest {
         @Override
         public Machine machine(Machine machine) {
             Executor thread = machine.threads().apply("merges");
-            return machine.with(new SortedEngine(machine.disk(), new Merges(thread, thread, () -> true)));
+            LongPredicate shortWith = bytes -> machine.disk().spareBytes("stores") - bytes < SHORT_BYTES;
+            return machine.with(new SortedEngine(machine.disk(), new Merges(thread, thread, shortWith)));
         }
     };
 
@@ -87,6 +91,20 @@ class FullDiskTest {
             shop.awaitNodes();
             assertThat(shop.backlog("moving")).isPositive();
             NODES.forEach(node -> leaveFree(shop, node, 100 * MIB));
+        });
+    }
+
+    @Test
+    void aJoinerTakesNoStoreThatWouldLeaveItShort() {
+        withBacklog(shop -> {
+            Fleet fleet = shop.world.fleet;
+            disk(shop, JOINER).setCapacity(32 * MIB);
+            shop.world.caretaker.addLike(fleet.profile(0));
+            shop.idle(60);
+            assertThat(disk(shop, JOINER).spareBytes("stores")).isGreaterThan(SHORT_BYTES);
+            assertThat(disk(shop, JOINER).usedBytes()).isGreaterThan(4 * MIB);
+            disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
+            shop.heal();
         });
     }
 

@@ -60,6 +60,11 @@ public interface Database extends AutoCloseable {
             return 0;
         }
 
+        /** Whether the node would refuse orders with this much more on its disk. */
+        default boolean isShortWith(long bytes) {
+            return false;
+        }
+
         /** While writes wait for merges, those don't rest. */
         default void hurryMerges(boolean hurry) {}
     }

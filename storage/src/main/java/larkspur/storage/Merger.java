@@ -110,7 +110,7 @@ final class Merger {
 
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
-        boolean shortOfDisk = merges.shortOfDisk.getAsBoolean();
+        boolean shortOfDisk = merges.isShortWith(0);
         int count = MergePolicy.due(all, files.spareBytes(), shortOfDisk);
         if (count < MergePolicy.due(all, Long.MAX_VALUE, shortOfDisk)) {
             warnOnce("the disk has no room for it");

@@ -3,13 +3,13 @@ package larkspur.storage;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /** What the merges of a node's databases share: two threads, and the room on the disk. */
 public final class Merges {
     final Executor usualThread;
     final Executor reliefThread;
-    final BooleanSupplier shortOfDisk;
+    private final LongPredicate shortWith;
     final Set<Merger> mergers = ConcurrentHashMap.newKeySet();
     private volatile boolean awaited;
 
@@ -17,17 +17,21 @@ public final class Merges {
      * Each executor must run its tasks one after another.
      *
      * @param reliefThread merges the newest files of a database in which they pile up while the usual thread is busy
-     * @param shortOfDisk while it says so, a database is rewritten even to free a little. Any thread may ask
+     * @param shortWith whether the disk would be short with so many more bytes on it. While it is short, a database is rewritten even to free a little. Any thread may ask
      */
-    public Merges(Executor usualThread, Executor reliefThread, BooleanSupplier shortOfDisk) {
+    public Merges(Executor usualThread, Executor reliefThread, LongPredicate shortWith) {
         this.usualThread = usualThread;
         this.reliefThread = reliefThread;
-        this.shortOfDisk = shortOfDisk;
+        this.shortWith = shortWith;
+    }
+
+    boolean isShortWith(long bytes) {
+        return shortWith.test(bytes);
     }
 
     /** See {@link Database.Engine#bytesForMerges}. */
     long bytesForMerges(long spareBytes) {
-        boolean isShort = shortOfDisk.getAsBoolean();
+        boolean isShort = isShortWith(0);
         return mergers.stream()
                 .mapToLong(merger -> merger.bytesForMerge(spareBytes, isShort))
                 .max()

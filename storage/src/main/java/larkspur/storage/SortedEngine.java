@@ -11,7 +11,7 @@ public final class SortedEngine implements Database.Engine {
 
     /** With one thread for all merges, which must run its tasks one after another. */
     public SortedEngine(Disk disk, Executor merges) {
-        this(disk, new Merges(merges, merges, () -> false));
+        this(disk, new Merges(merges, merges, _ -> false));
     }
 
     public SortedEngine(Disk disk, Merges merges) {
@@ -55,6 +55,11 @@ public final class SortedEngine implements Database.Engine {
     @Override
     public long bytesForMerges(long spareBytes) {
         return merges.bytesForMerges(spareBytes);
+    }
+
+    @Override
+    public boolean isShortWith(long bytes) {
+        return merges.isShortWith(bytes);
     }
 
     @Override

@@ -32,7 +32,7 @@ class MergesTest {
     private final SimulatedDisk disk = new SimulatedDisk(random);
     private final Queue<Runnable> heldUp = new ArrayDeque<>();
     private boolean shortOfDisk;
-    private Merges merges = new Merges(Runnable::run, Runnable::run, () -> shortOfDisk);
+    private Merges merges = new Merges(Runnable::run, Runnable::run, _ -> shortOfDisk);
     private int written;
 
     private Database open(Disk on) {
@@ -166,7 +166,7 @@ class MergesTest {
     @Test
     @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void checkpointsGoOnAndFilesStayFewWhileAnotherStoresMergeHoldsTheThread() {
-        merges = new Merges(heldUp::add, Runnable::run, () -> false);
+        merges = new Merges(heldUp::add, Runnable::run, _ -> false);
         try (Database database = open(disk)) {
             for (int checkpoint = 0; checkpoint < 200; checkpoint++) {
                 insert(database, 10, 10);
@@ -178,7 +178,7 @@ class MergesTest {
 
     @Test
     void checkpointsGoOnAndFilesStayFewDuringTheStoresOwnLongMerge() {
-        merges = new Merges(heldUp::add, Runnable::run, () -> false);
+        merges = new Merges(heldUp::add, Runnable::run, _ -> false);
         Unmeasured watched = new Unmeasured(disk);
         try (Database database = open(watched)) {
             for (int checkpoint = 0; checkpoint < 12; checkpoint++) {
