@@ -31,6 +31,7 @@ import larkspur.transport.HttpServer;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Pace;
 import larkspur.transport.PeerNetwork;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +49,7 @@ final class NodeProcess {
 
     /** @param server empty until the warm-up is over */
     private record Running(
-            Node node, Disk disk, HttpApi api, Reception reception, AtomicReference<Optional<HttpServer>> server) {}
+            Node node, Disk disk, HttpApi api, Reception reception, AtomicReference<@Nullable HttpServer> server) {}
 
     private NodeProcess() {}
 
@@ -200,9 +201,9 @@ final class NodeProcess {
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         Reception reception = new Reception(
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
-        Running running = new Running(node, folder.disk(), api, reception, new AtomicReference<>(Optional.empty()));
+        Running running = new Running(node, folder.disk(), api, reception, new AtomicReference<>());
         node.cluster().addToReports(report -> {
-            if (running.server.get().isEmpty()) {
+            if (running.server.get() == null) {
                 report.setDoubt(WARMING_UP);
             }
         });
@@ -220,7 +221,7 @@ final class NodeProcess {
                 running.reception);
         server.paceStrangers();
         server.countIn(running.node.cluster().budget());
-        running.server.set(Optional.of(server));
+        running.server.set(server);
         running.node.stores().setWarmingUp(false);
         return server;
     }
@@ -243,8 +244,8 @@ final class NodeProcess {
 
     private static void stop(NettyLoop loop, Running running) {
         CountDownLatch drained = new CountDownLatch(1);
-        loop.execute(() -> running.node.leave(() ->
-                running.server.get().ifPresentOrElse(server -> server.drain(drained::countDown), drained::countDown)));
+        loop.execute(() -> running.node.leave(() -> Optional.ofNullable(running.server.get())
+                .ifPresentOrElse(server -> server.drain(drained::countDown), drained::countDown)));
         try {
             boolean orderly = drained.await(LONGEST_STOP.toMillis(), TimeUnit.MILLISECONDS);
             LOG.info(orderly ? "Stopped" : "Stopped with requests still open");
