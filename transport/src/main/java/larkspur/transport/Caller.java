@@ -3,9 +3,7 @@ package larkspur.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +39,7 @@ final class Caller extends ByteToMessageDecoder {
     private @Nullable Protocol protocol;
     private boolean lacksTls;
     private boolean vouchedFor;
+    private boolean asked;
     private boolean resting;
     private long heldBytes;
     private long heldUnsentBytes;
@@ -87,41 +86,28 @@ final class Caller extends ByteToMessageDecoder {
         return lacksTls;
     }
 
-    /** Call it last, so that the time for decrypting counts too. */
-    void pace(Strangers strangers) {
-        channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
-            @Override
-            public void channelRead(ChannelHandlerContext ctx, Object bytes) {
-                long from = server.loop.nanoTime();
-                ctx.fireChannelRead(bytes);
-                if (vouchedFor) {
-                    ctx.pipeline().remove(this);
-                } else if (protocol != null && !resting) {
-                    rest(strangers, strangers.charge(from, server.loop.nanoTime()));
-                }
-            }
-        });
-    }
-
     void vouch() {
         vouchedFor = true;
+    }
+
+    boolean isVouchedFor() {
+        return vouchedFor;
+    }
+
+    void noteRequest() {
+        asked = true;
+    }
+
+    /** Whether a request of its has reached the handler. */
+    boolean hasAsked() {
+        return asked;
     }
 
     boolean isResting() {
         return resting;
     }
 
-    private void rest(Strangers strangers, Duration time) {
-        if (!time.isZero()) {
-            setResting(true);
-            server.loop.schedule(time, () -> {
-                strangers.woke();
-                setResting(false);
-            });
-        }
-    }
-
-    private void setResting(boolean rests) {
+    void setResting(boolean rests) {
         resting = rests;
         Objects.requireNonNull(protocol).updateReading();
     }

@@ -19,7 +19,7 @@ public interface Exchange {
     /** Answers with a body of any size. The next chunk is asked for, on the loop, only when the caller has room for it. */
     void stream(int status, Headers headers, Iterator<byte[]> chunks);
 
-    /** Sets the one task to run if the caller resets the stream, or the connection closes, before the answer is complete. */
+    /** Sets the one task to run if the caller resets the stream, or closes its side of the connection, before the answer is complete. */
     void onAbandoned(Runnable task);
 
     /** The caller has shown a valid key or token, so its connection is no longer {@linkplain HttpServer#paceStrangers paced}. */

@@ -9,7 +9,9 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -49,7 +51,9 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     private @Nullable Runnable whenWritable;
     private long firstByteSecond = NEVER;
     private long lastAnswerSecond = NEVER;
+    private long inputEndedSecond = NEVER;
     private boolean discarding;
+    private boolean answeredLast;
     private boolean advancing;
 
     private Http1ServerConnection(Caller caller) {
@@ -58,6 +62,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
     static Http1ServerConnection install(Caller caller) {
         Http1ServerConnection connection = new Http1ServerConnection(caller);
+        caller.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         caller.channel.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
         return connection;
     }
@@ -161,6 +166,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         http2.upgradeFrom(turn.toRequest(), settings);
         turns.remove().abandon();
         caller.switchTo(http2);
+        caller.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
         caller.channel.pipeline().remove(HttpResponseEncoder.class);
         caller.channel.pipeline().addLast(http2).remove(this).remove(Decoder.class);
     }
@@ -177,6 +183,33 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         }
     }
 
+    /** The caller has hung up, or has only closed its side and waits for answers. There is no telling which, so no write is begun. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext ctx, Object event) {
+        if (!(event instanceof ChannelInputShutdownEvent)) {
+            ctx.fireUserEventTriggered(event);
+            return;
+        }
+        inputEndedSecond = caller.server.seconds();
+        discarding = true;
+        List<Turn> all = List.copyOf(turns);
+        turns.clear();
+        all.stream()
+                .takeWhile(turn -> turn.started || (turn.isRead() && turn.upgrade == null && !turn.equals(reading)))
+                .forEach(turns::add);
+        all.stream().skip(turns.size()).forEach(Turn::abandon);
+        turns.forEach(Turn::noteLeaving);
+        reading = null;
+        firstByteSecond = NEVER;
+        if (turns.isEmpty() || answeredLast) {
+            closeWhenSent();
+        }
+    }
+
+    private void closeWhenSent() {
+        caller.outflow.whenSent().addListener(_ -> caller.channel.close());
+    }
+
     @Override
     public void channelInactive(ChannelHandlerContext ctx) {
         turns.forEach(Turn::abandon);
@@ -189,7 +222,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
 
     @Override
     public void refuseRequestsOlderThan(long second) {
-        if (lastAnswerSecond < second) {
+        if (lastAnswerSecond < second || inputEndedSecond < second) {
             caller.outflow.abort();
         } else if (firstByteSecond < second
                 && (turns.isEmpty() || turns.element().equals(reading))) {
@@ -320,6 +353,10 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         }
 
         private void finish() {
+            if (inputEndedSecond != NEVER && (turns.size() == 1 || !keepAlive)) {
+                closeWhenSent();
+                return;
+            }
             if (keepAlive) {
                 turns.remove();
                 if (firstByteSecond != NEVER) {
@@ -332,6 +369,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             }
             // Closing with input unread would reset the connection, and could take the answer with it.
             discarding = true;
+            answeredLast = true;
             caller.outflow.whenSent().addListener(_ -> {
                 Tls.endOutput(caller.channel).addListener(_ -> ((SocketChannel) caller.channel).shutdownOutput());
                 lastAnswerSecond = caller.server.seconds();

@@ -185,7 +185,7 @@ public final class HttpServer implements AutoCloseable {
             Tls.acceptIfOffered(identity.forCallers, channel);
         }
         if (strangers != null) {
-            caller.pace(strangers);
+            StrangersInput.install(caller, strangers);
         }
     }
 

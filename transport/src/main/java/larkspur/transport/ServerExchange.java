@@ -24,6 +24,7 @@ abstract class ServerExchange implements Exchange {
     private boolean answered;
     private boolean complete;
     private boolean abandoned;
+    private boolean left;
 
     ServerExchange(Caller caller, String method, String target, Headers headers) {
         this.caller = caller;
@@ -80,6 +81,7 @@ abstract class ServerExchange implements Exchange {
         setHeld(0);
         if (!abandoned) {
             request = toRequest();
+            caller.noteRequest();
             caller.server.loop.guard(() -> caller.server.handler.handle(this));
         }
     }
@@ -91,12 +93,22 @@ abstract class ServerExchange implements Exchange {
 
     final void abandon() {
         setHeld(0);
-        if (!complete && !abandoned) {
-            abandoned = true;
+        noteLeaving();
+        abandoned |= !complete;
+    }
+
+    /** The caller may have gone. The handler hears of that, but an answer is still sent. */
+    final void noteLeaving() {
+        if (!complete && !left) {
+            left = true;
             if (onAbandoned != null) {
                 caller.server.loop.execute(onAbandoned);
             }
         }
+    }
+
+    final boolean isRead() {
+        return method.equals("GET") || isHead();
     }
 
     @Override
@@ -141,7 +153,7 @@ abstract class ServerExchange implements Exchange {
     @Override
     public final void onAbandoned(Runnable task) {
         onAbandoned = task;
-        if (abandoned) {
+        if (left) {
             caller.server.loop.execute(task);
         }
     }

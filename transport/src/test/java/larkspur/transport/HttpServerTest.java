@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HttpServerTest {
@@ -320,6 +321,27 @@ class HttpServerTest {
             socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
         }
         assertThat(abandoned).succeedsWithin(Rig.PATIENCE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersACallerThatHasClosedItsSideAndBeginsNoFurtherWrite(boolean paced) throws IOException {
+        HttpServer server = rig.serve(exchange -> exchange.onAbandoned(() -> Rig.echo(exchange)));
+        if (paced) {
+            rig.loop.call(() -> {
+                server.paceStrangers();
+                return server;
+            });
+        }
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            String requests = "POST /a HTTP/1.1\r\n\r\nGET /b HTTP/1.1\r\n\r\nPOST /c HTTP/1.1\r\n\r\n";
+            socket.getOutputStream().write(requests.getBytes(ISO_8859_1));
+            socket.shutdownOutput();
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+                    .containsSubsequence("200 OK", "POST /a", "200 OK")
+                    .endsWith("GET /b");
+        }
     }
 
     @Test

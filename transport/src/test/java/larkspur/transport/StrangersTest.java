@@ -8,13 +8,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StrangersTest {
     private static final long MILLI = 1_000_000;
@@ -44,15 +44,15 @@ class StrangersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A connection is charged only after a whole read, so each new one gets that much for nothing",
-            withExceptions = AssertionError.class)
     void aNewConnectionRestsBeforeItHasTakenMuch() throws IOException {
         try (Rig rig = new Rig()) {
             AtomicReference<Strangers> strangers = new AtomicReference<>();
             AtomicInteger beforeAnyRest = new AtomicInteger();
+            AtomicBoolean hasRested = new AtomicBoolean();
             HttpServer server = rig.serve(_ -> {
-                beforeAnyRest.addAndGet(strangers.get().resting() == 0 ? 1 : 0);
+                beforeAnyRest.addAndGet(hasRested.get() ? 0 : 1);
+                rig.loop.execute(
+                        () -> hasRested.compareAndSet(false, strangers.get().resting() > 0));
                 LockSupport.parkNanos(MILLI);
             });
             strangers.set(rig.loop.call(() -> {

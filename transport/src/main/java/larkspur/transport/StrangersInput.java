@@ -1,0 +1,127 @@
+package larkspur.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Passes on the input of a caller that has shown no key, a little at a time, and holds the rest back while it rests. One read may
+ * bring a thousand requests, which each new connection would otherwise get for nothing.
+ */
+final class StrangersInput extends ChannelInboundHandlerAdapter {
+    /** A few of the shortest requests. */
+    private static final int SLICE_BYTES = 64;
+
+    /** A new connection doesn't rest within its first request, which may have a key, unless that is longer than this. */
+    private static final int GRACE_BYTES = 4096;
+
+    private final Caller caller;
+    private final Strangers strangers;
+    private final NettyLoop loop;
+
+    /** Buffers, and perhaps the end of the input. */
+    private final Queue<Object> held = new ArrayDeque<>();
+
+    private long passedBytes;
+    private long chargedUntil;
+
+    private StrangersInput(Caller caller, Strangers strangers) {
+        this.caller = caller;
+        this.strangers = strangers;
+        this.loop = caller.server.loop;
+    }
+
+    /** Call it last, so that the time for decrypting counts too. */
+    static void install(Caller caller, Strangers strangers) {
+        StrangersInput input = new StrangersInput(caller, strangers);
+        var pipeline = caller.channel.pipeline();
+        pipeline.addBefore(pipeline.context(caller).name(), null, input).addFirst(input.new Meter());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext ctx, Object bytes) {
+        held.add(bytes);
+        caller.hold(((ByteBuf) bytes).readableBytes());
+        pass(ctx);
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext ctx, Object event) {
+        if (event instanceof ChannelInputShutdownEvent && !held.isEmpty()) {
+            held.add(event);
+        } else {
+            ctx.fireUserEventTriggered(event);
+        }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext ctx) {
+        held.forEach(ReferenceCountUtil::release);
+        held.clear();
+    }
+
+    private void pass(ChannelHandlerContext ctx) {
+        while (!held.isEmpty() && !caller.isResting() && caller.channel.isOpen()) {
+            if (held.element() instanceof ByteBuf bytes) {
+                passSlice(ctx, bytes);
+            } else {
+                ctx.fireUserEventTriggered(held.remove());
+            }
+        }
+        if (caller.isVouchedFor() && held.isEmpty() && !ctx.isRemoved()) {
+            ctx.pipeline().remove(this);
+        }
+    }
+
+    private void passSlice(ChannelHandlerContext ctx, ByteBuf bytes) {
+        int length = caller.isVouchedFor() ? bytes.readableBytes() : Math.min(SLICE_BYTES, bytes.readableBytes());
+        ByteBuf slice = length == bytes.readableBytes() ? (ByteBuf) held.remove() : bytes.readRetainedSlice(length);
+        caller.hold(-length);
+        passedBytes += length;
+        ctx.fireChannelRead(slice);
+        charge();
+    }
+
+    private void charge() {
+        if (caller.isVouchedFor() || caller.isResting() || !(caller.hasAsked() || passedBytes >= GRACE_BYTES)) {
+            return;
+        }
+        long from = chargedUntil;
+        chargedUntil = loop.nanoTime();
+        Duration rest = strangers.charge(from, chargedUntil);
+        if (!rest.isZero()) {
+            caller.setResting(true);
+            loop.schedule(rest, this::wake);
+        }
+    }
+
+    private void wake() {
+        strangers.woke();
+        caller.setResting(false);
+        ChannelHandlerContext ctx = caller.channel.pipeline().context(this);
+        if (ctx != null && !held.isEmpty()) {
+            chargedUntil = loop.nanoTime();
+            pass(ctx);
+            ctx.fireChannelReadComplete();
+        }
+    }
+
+    /** Stands before TLS, and starts the clock for each read. */
+    private final class Meter extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext ctx, Object bytes) {
+            chargedUntil = loop.nanoTime();
+            ctx.fireChannelRead(bytes);
+            if (caller.isVouchedFor()) {
+                ctx.pipeline().remove(this);
+            } else {
+                charge();
+            }
+        }
+    }
+}
