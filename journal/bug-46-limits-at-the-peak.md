@@ -5,7 +5,6 @@
 **How it shows.** At 25,000 orders a second on full nodes, accepts miss their 50 ms, and a fault, a drain or a bulk replay leaves some orders with no decision.
 [Performance](../docs/performance.md#promises-about-time) has the figures, and sale-on-slots.md, sale-runs.md and overload.md the runs. No order is lost by it.
 
-**Cause.** The nodes have no CPU to spare. One part has another cause: a shard keeps backlog allowance that it has borrowed until it is asked for it, so while it has no
-majority the others refuse orders long before the limit.
+**Cause.** The nodes have no CPU to spare. One part had [another cause](bug-borrowed-allowance-stays.md).
 
-**Test.** `bench/sale` shows the times, which no test may judge. `BacklogLimitTest.aBorrowerThatIsDownLeavesTheOtherShardsTheirShares` shows the last part, and is expected to fail.
+**Test.** `bench/sale` shows the times, which no test may judge.

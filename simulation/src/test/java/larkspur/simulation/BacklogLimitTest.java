@@ -15,7 +15,6 @@ import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both bounds of the limit, on 24 shards with payment down. {@link Closing} holds every run to the upper one. */
 class BacklogLimitTest {
@@ -57,9 +56,6 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Allowance that a shard has borrowed is out of reach while it is down",
-            withExceptions = AssertionError.class)
     void aBorrowerThatIsDownLeavesTheOtherShardsTheirShares() {
         run(6, world -> {
             sell(world, SECONDS_TO_FILL, 1);

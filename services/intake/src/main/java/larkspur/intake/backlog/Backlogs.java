@@ -16,6 +16,9 @@ public final class Backlogs {
     /** One that has filled fast will go on so, and keeps this part of its backlog again for the orders that come between loans. */
     private static final int HEADROOM_PART = 32;
 
+    /** Loans even out only roughly, so a shard stops asking when it lacks no more than this part of its share. */
+    private static final int FORGONE_PART = 64;
+
     public enum Tally {
         PENDING,
         REPLAYING,
@@ -44,9 +47,19 @@ public final class Backlogs {
         return allowance(tx) - Math.max(used + used / HEADROOM_PART, Math.ceilDiv(share(tx), KEPT_PART));
     }
 
-    /** It borrows long before it is full, and after an outage until it has most of its share back. */
+    /** It borrows long before it is full. */
     boolean isShort(Transaction tx) {
-        return spare(tx) < share(tx) * 3 / 4;
+        return isLittle(tx, spare(tx));
+    }
+
+    /** Whether a shard that can spare so much is short. */
+    boolean isLittle(Transaction tx, long spare) {
+        return spare < share(tx) * 3 / 4;
+    }
+
+    /** Then it borrows although it is not short: what an idle borrower keeps would be out of reach if that one went down. */
+    boolean lacksItsShare(Transaction tx) {
+        return allowance(tx) < share(tx) - share(tx) / FORGONE_PART;
     }
 
     static void changeAllowance(Transaction tx, long change) {

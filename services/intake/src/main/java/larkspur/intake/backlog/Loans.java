@@ -11,7 +11,7 @@ import larkspur.rules.Transaction;
 /**
  * Moves unused backlog allowance from one shard to another. Each side keeps the total that has ever passed between them. The
  * lender commits a higher total first, and the borrower only ever copies it. So whatever is lost, repeated or late, the
- * allowances never add up to more than the limit. Nothing is paid back: a lender that runs short borrows in its turn.
+ * allowances never add up to more than the limit. Nothing is paid back: a lender borrows in its turn, until it has its share again.
  */
 public final class Loans {
 
@@ -26,7 +26,7 @@ public final class Loans {
 
     /** Nothing unless the shard should borrow. */
     public Optional<Shortage> shortage(Transaction tx) {
-        return backlogs.isShort(tx)
+        return backlogs.isShort(tx) || backlogs.lacksItsShare(tx)
                 ? Optional.of(Shortage.newBuilder()
                         .setShard(tx.shard())
                         .setSpare(backlogs.spare(tx))
@@ -49,12 +49,12 @@ public final class Loans {
         return Loan.newBuilder().setLender(tx.shard()).setTotal(total).build();
     }
 
-    /** One that is not short always gives, so that after an outage no shard is left asking for ever. */
+    /** One that is not short always gives to one that is, so that after an outage no shard is left short. */
     private long offer(Transaction tx, long borrowersSpare) {
         long spare = backlogs.spare(tx);
         long half = Math.min(spare, (spare - borrowersSpare) / 2);
         if (!backlogs.isShort(tx)) {
-            return Math.min(spare, Math.max(1, half));
+            return Math.min(spare, Math.max(backlogs.isLittle(tx, borrowersSpare) ? 1 : 0, half));
         }
         return half < spare / SMALLEST_PART ? 0 : half;
     }
