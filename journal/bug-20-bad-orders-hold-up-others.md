@@ -28,5 +28,28 @@ provider have the same assertions. Of the model's seeds 2 to 9, three had a fail
 
 **Cost.** A failing order makes two calls at once. Replays go last. Over HTTP/1.1 the slow provider settled 323 to 352 orders a second, where its connections could carry about 410.
 
-**Still open**, each with a test in `GateLimitsTest`: a limit on one item that serves some of its calls, first attempts that fill the connections by hanging, 1,000 failures in a row, and
-a healthy order that fails twice. The gate knows nothing of items or cards. Grouping orders by those might mend the first three.
+## Kinds of order
+
+Four cases stayed open, because the gate knew nothing of items or cards: a limit on one item that serves some of its calls, first attempts that fill the connections by hanging, 1,000 failures in a row, and
+a healthy order that fails twice. Now each call has traits, and `Likeness` finds those that the last 32 calls in some trouble share. A call is like them only if it has all the frequent traits of
+a quarter of them. Judging traits one by one would have condemned every order of a load that uses one test card.
+
+| Trouble | Rule |
+|---|---|
+| Failures (`FailingKind`) | That kind's retries have their own share. Another kind's call goes as an extra probe, until one of those fails too. One answer ends the suspicion |
+| 429s (`ThrottledKind`) | They lower a second rate, which only that kind must keep to. Unless they began at an open gate, it takes 32 in a row, with another kind served |
+| No room (`Room`) | Calls unlike the oldest in flight get 5% more. Taking room from the suspects would have slowed a provider that is only slow |
+
+Each lane has a second queue for suspects. A wrong guess ends with the first trouble of another kind, or the first answer to the suspected one. The tests of outages and of a fragile provider are unchanged.
+
+**What failed.** At first the older of a lane's two heads always went first, so a sale that opened with 400 throttled orders never tried a newer one, and served none.
+
+**Test.** The four cases of `GateLimitsTest`, and `LikenessTest`.
+
+On one real node, with one card for all orders and one item in trouble, healthy orders took 0.3 s at worst beside that item's limit, 0.9 s after 1,500 failures in a row, and 3.1 s with two
+failures of their own. Before, each case was over 25 s. One run each. The case of hanging calls ran only in the simulation.
+
+**Cost.** Twice as many queues, whose rows have new prefixes. An outage whose orders share an item can draw up to four more probes from a node. Retries can take two shares.
+
+**Not covered.** Orders in trouble that share no customer, card or item, as when one country's addresses fail, and more than three kinds at once. Captures, undos and look-ups name no card.
+`GateLimitsTest` has the first as expected to fail.

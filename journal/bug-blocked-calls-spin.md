@@ -11,4 +11,10 @@ No order stuck, and `status` called the warehouse `ok`.
 
 **Test.** `UncheckedClockTest.aWarehouseThatFindsEveryHoldEndedIsBackedOffFromAndNamed`.
 
-**What is left.** The gate still does not count such calls, so only each order's own back-off spaces them. No tester has tried this fix.
+**What a tester of that fix found.** The gate did not count such calls, so the console gave the all-clear while all 304 were blocked. They are now failures there too, and
+the operation is found down as in any outage (`aWarehouseThatBlocksEveryCallIsFoundDown`).
+
+The fix also blamed a healthy warehouse after a restore. Look-ups don't list closed keys, so a step sends those again, and each cost a round of back-off: 45 s of 429s before the restore
+left 2 of 3 orders stuck. Leaping over keys would not be safe, since it could pass a call that is still on its way. So after a reconciling look-up 256 blocked keys are no failure,
+unless the answer's `Date` shows the hold ended (`ClosedKeysTest`). A warehouse that is ahead and hides it then gets 256 calls for each order that was open at a restart of all nodes.
+If the leader changes with such a call in flight, the order's further keys count as failures.

@@ -17,3 +17,7 @@ toward the rate, and learns nothing about the operation from it. A permit of its
 **Wrong turns.** Pausing only from the second retry on charged 177 with 503. The test then seemed to show a new stop, but it shared one limiter among nodes whose clocks have
 different origins. With no latency anywhere, one node's gate settled at 2 calls a second, probably because each capture follows its authorization too closely; the test now has a latency.
 I landed this without running `RecentCallsTest`, which the new kind of result broke.
+
+**Why the loss stays.** Release 0.2.0 was faster because it took a plain 429 for "not executed", which is [bug 1](bug-01-refusal-after-execution.md). Each such refusal must now be followed by a look-up
+that the limiter passes. If requests arrive at random and a part *p* of them passes, a verdict takes 1/*p*² requests where it took 1/*p*. At a limit of 50 a second that gives at most 12.5 verdicts a second, at any offered
+rate, or about 280 orders in 45 s. The gate is near that already. More would need nodes that space their requests together. A limiter with a burst, or one whose refusal says `not_executed`, has no such loss.

@@ -1,7 +1,9 @@
 package larkspur.providers;
 
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class HttpProvider implements Provider {
     private final Duration timeout;
     private final CallBodies bodies = new CallBodies();
     private final Verdicts verdicts = new Verdicts();
+    private final OrderTraits traits = new OrderTraits();
 
     private final Map<Call.Operation, String> paths = new HashMap<>();
     private final List<HttpClient> pinged;
@@ -67,7 +70,7 @@ public final class HttpProvider implements Provider {
                 order,
                 new HttpRequest("POST", path, "", headers, bodies.of(order, id, call)),
                 patienceFor(call),
-                response -> answerToCall(path, key, response),
+                response -> answerToCall(path, key, holdExpiresAt, response),
                 callback);
     }
 
@@ -96,6 +99,11 @@ public final class HttpProvider implements Provider {
                 }
             });
         }
+    }
+
+    @Override
+    public int[] traitsOf(Subject order, Call call) {
+        return traits.of(order, call);
     }
 
     static HttpRequest healthCheck(Call.Operation operation) {
@@ -145,9 +153,12 @@ public final class HttpProvider implements Provider {
     }
 
     /** A proxy can give any status after it has passed the call on, so only the body can show that nothing executed. */
-    private Answer answerToCall(String path, String key, HttpResponse response) {
+    private Answer answerToCall(String path, String key, long holdExpiresAt, HttpResponse response) {
         if (response.status() == 200) {
-            return verdicts.read(response.body());
+            Answer answer = verdicts.read(response.body());
+            return answer instanceof Blocked && holdExpiresAt != 0
+                    ? new Blocked(isDatedFrom(holdExpiresAt, response))
+                    : answer;
         }
         boolean inDoubt = !Verdicts.saysNotExecuted(response.body(), key);
         String error = describe(path, response);
@@ -158,6 +169,19 @@ public final class HttpProvider implements Provider {
             // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
             default -> new InDoubt(error);
         };
+    }
+
+    private static boolean isDatedFrom(long millis, HttpResponse response) {
+        String date = response.headers().get("date");
+        try {
+            return date != null
+                    && DateTimeFormatter.RFC_1123_DATE_TIME
+                                    .parse(date, Instant::from)
+                                    .getEpochSecond()
+                            >= millis / 1000;
+        } catch (DateTimeException _) {
+            return false;
+        }
     }
 
     /** A look-up that is turned down says nothing of the call that it is about. */

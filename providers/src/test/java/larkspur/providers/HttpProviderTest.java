@@ -20,6 +20,7 @@ import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.calls.Provider.Answer;
+import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -48,6 +49,16 @@ class HttpProviderTest {
 
     private final List<HttpRequest> sent = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"Thu, 01 Jan 1970 00:00:09 GMT; false", "Thu, 01 Jan 1970 00:00:10 GMT; true", "soon; false"})
+    void theDateOfABlockedCallTellsWhetherItWasLate(String date, boolean late) {
+        answering(new HttpResponse(200, Headers.of("date", date), "{\"result\":\"blocked\"}".getBytes(UTF_8)))
+                .send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(10_000)), answers::add);
+        assertThat(answers).containsExactly(new Provider.Blocked(late));
+    }
 
     @Test
     void eachProviderIsToldOnlyWhatItNeeds() {

@@ -7,15 +7,15 @@ import static larkspur.simulation.BadOrdersTest.sell;
 import static larkspur.simulators.Provider.PAYMENT;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import larkspur.load.v1.Exchange;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Where some orders' trouble still reaches the others. */
+/** Trouble that can be told from the provider's own only by what its orders have in common. */
 class GateLimitsTest {
     @Test
-    @ExpectedToFail(
-            value = "A limit that serves some of one item's calls is taken for the provider's capacity",
-            withExceptions = AssertionError.class)
     void aLimitOnOneItemThatServesSomeSlowsNoOtherOrder() {
         BadOrdersTest.Limiter limiter = new BadOrdersTest.Limiter("authorize");
         limiter.servingOneIn = 4;
@@ -26,9 +26,6 @@ class GateLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing tells a first attempt that will hang from one that won't",
-            withExceptions = AssertionError.class)
     void firstAttemptsThatHangLeaveConnectionsForTheOthers() {
         Shop.run(PLAN, BadOrdersTest.POOLED, shop -> {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'hang','match':'" + BAD_TOKEN + "'}]");
@@ -38,9 +35,6 @@ class GateLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After 1,000 failed orders in a row the health check is not believed",
-            withExceptions = AssertionError.class)
     void aHealthyOrderAmongThousandsThatFailSettlesAtOnce() {
         Shop.run(PLAN, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','match':'" + BAD_TOKEN + "'}]");
@@ -50,10 +44,28 @@ class GateLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only a first retry passes outside the share of the orders that keep failing",
-            withExceptions = AssertionError.class)
     void aHealthyOrdersSecondRetryWaitsBehindNoBadOnes() {
         BadOrdersTest.assertRetriedInTime(Duration.ofMillis(1200));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a customer, a card or an item tells a call that will hang from one that won't",
+            withExceptions = AssertionError.class)
+    void hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers() {
+        Shop.run(PLAN, BadOrdersTest.POOLED, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'hang','match':'" + BAD_TOKEN + "'}]");
+            List<Exchange> healthy = new ArrayList<>();
+            for (int number = 0; number < 1000; number++) {
+                Exchange.Builder order = shop.world.shoppers.newOrder("customer-" + (2 + number % 190));
+                boolean bad = number % 4 != 0;
+                order.getPlaceBuilder().setPaymentToken((bad ? BAD_TOKEN : "tok_") + number);
+                shop.world.clients.shop(order, bad ? _ -> {} : healthy::add);
+                shop.world.simulation.runFor(Duration.ofMillis(10));
+            }
+            shop.idle(1);
+            assertChargedAtOnce(shop, healthy);
+            shop.heal();
+        });
     }
 }

@@ -16,24 +16,37 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 
 class UncheckedClockTest {
+    private static final Plant CLOCK_AHEAD = new Plant() {
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return (request, timeout, callback) -> {
+                Headers headers = request.headers().get("execute-before") == null
+                        ? request.headers()
+                        : Headers.of("idempotency-key", request.headers().get("idempotency-key"))
+                                .with("execute-before", Story.START.toString());
+                client.send(
+                        HttpRequest.of(request.method(), request.target(), headers, request.body()), timeout, callback);
+            };
+        }
+    };
+
+    @Test
+    void aWarehouseThatBlocksEveryCallIsFoundDown() {
+        Shop shop =
+                new Shop(new World(1, Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 4000), CLOCK_AHEAD));
+        shop.awaitNodes();
+        shop.sell(10);
+        long before = shop.world.providers.callsTo(Provider.WAREHOUSE);
+        shop.sell(5);
+
+        assertThat(shop.world.providers.callsTo(Provider.WAREHOUSE) - before).isLessThan(25);
+        assertThat(shop.get("/v1/cluster").findValues("down_operations").toString())
+                .contains("reserve");
+    }
+
     @Test
     void aWarehouseThatFindsEveryHoldEndedIsBackedOffFromAndNamed() {
-        Plant clockAhead = new Plant() {
-            @Override
-            public HttpClient providerClient(HttpClient client, Loop loop) {
-                return (request, timeout, callback) -> {
-                    Headers headers = request.headers().get("execute-before") == null
-                            ? request.headers()
-                            : Headers.of("idempotency-key", request.headers().get("idempotency-key"))
-                                    .with("execute-before", Story.START.toString());
-                    client.send(
-                            HttpRequest.of(request.method(), request.target(), headers, request.body()),
-                            timeout,
-                            callback);
-                };
-            }
-        };
-        Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 2), clockAhead));
+        Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 2), CLOCK_AHEAD));
         shop.awaitNodes();
         SeenOrder order = shop.place(1).getFirst().getOrders(0);
         shop.idle(60);

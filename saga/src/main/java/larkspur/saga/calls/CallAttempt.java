@@ -29,6 +29,12 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     /** A request whose commit took this long is not sent: this node was probably frozen, and another has taken over. */
     private static final long TOO_OLD_MILLIS = 5000;
 
+    /**
+     * A look-up doesn't list closed keys. Each is sent again, since a leap might pass a call that is still on its way. This many take
+     * about half an hour of 429s to close.
+     */
+    private static final int MOST_FORGOTTEN_KEYS = 256;
+
     private enum Stage {
         COMMITTING,
         /** For an earlier leader's verdict, or for a look-up that reconciles. */
@@ -70,7 +76,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     static Result resultOf(Answer answer) {
         return switch (answer) {
             case Provider.Decided _, Provider.Listed _, Provider.Invalid _ -> Result.ANSWERED;
-            case Provider.Blocked _ -> Result.UNUSED;
+            case Provider.Blocked _ -> Result.LOOKED_UP;
             case Provider.Throttled _ -> Result.THROTTLED;
             case Provider.Refused _, Provider.InDoubt _, Provider.Unusable _ -> Result.FAILED;
         };
@@ -185,6 +191,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     private void reconcile(List<Verdict> verdicts) {
         task.unusableSince = 0;
+        if (task.call.incarnation() != store.header().incarnation()) {
+            task.forgottenKeys = MOST_FORGOTTEN_KEYS;
+        }
         List<Call> next = new ArrayList<>(1);
         RuntimeException failure = store.attempt(tx ->
                 outlet.caller().reconcile(tx, task.subject, task.call, verdicts).ifPresent(next::add));
@@ -208,11 +217,21 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.handover().answered(task.place.number(), answer);
         count(answer);
-        Result result = resultOf(answer);
+        if (answer instanceof Provider.Blocked(boolean late) && late) {
+            task.forgottenKeys = 0;
+        }
+        Result result = answer instanceof Provider.Blocked && !lookedUp && shouldHaveExecuted()
+                ? Result.FAILED
+                : resultOf(answer);
         // A call that ran out of time or lost its connection while this node stood still is no failure of the
         // provider's.
         boolean ownFault = result == Result.FAILED && store.hasStalledSince(startMillis);
         leave(ownFault ? Result.UNUSED : result, () -> record(answer, lookedUp, ownFault));
+    }
+
+    /** Whether the call named a deadline that has yet to pass, under a key that can't have been closed. */
+    private boolean shouldHaveExecuted() {
+        return task.call.deadline() != 0 && !dispatcher.hasExpired(task) && task.forgottenKeys == 0;
     }
 
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
@@ -226,6 +245,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                     dispatcher.putBack(task);
                 } else if (dispatcher.hasExpired(task)) {
                     postpone();
+                } else if (task.forgottenKeys > 0) {
+                    task.forgottenKeys--;
+                    dispatcher.closed(task);
                 } else {
                     // By a clock of its own it may block each key at once, so this must back off and spend the budget.
                     fail("the provider blocked a call that was in time; check its clock", false);

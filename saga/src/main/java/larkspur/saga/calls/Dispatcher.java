@@ -3,7 +3,6 @@ package larkspur.saga.calls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import larkspur.platform.Loop;
@@ -26,6 +25,7 @@ public final class Dispatcher {
     private static final Duration GATE_POLL = Duration.ofMillis(5);
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int ABANDONS_AT_A_TIME = 200;
+    private static final int SET_ASIDE_AT_A_TIME = 50;
 
     /** Between a look-up and its call. A limiter of one request a second is passed in the end, and a budget is overrun by little. */
     private static final long LEAST_PAUSE_MILLIS = 100;
@@ -109,8 +109,8 @@ public final class Dispatcher {
 
     public void seal() {
         for (Lanes lanes : operations) {
-            for (TaskQueue queue : lanes.queues) {
-                startWaiting(lanes, queue);
+            for (Lanes.Pair pair : lanes.pairs) {
+                startWaiting(lanes, pair);
             }
         }
         for (Task task : arrivals) {
@@ -306,8 +306,7 @@ public final class Dispatcher {
     /** Starts a new task, unless others wait before it or the gate is shut. */
     private boolean launch(Task task) {
         Lanes lanes = lanesOf(task.call);
-        TaskQueue queue = lanes.queueOf(task);
-        Permits permits = queue.peek() == null ? tryAcquire(lanes, queue, task) : null;
+        Permits permits = lanes.hasOthersBefore(task) ? null : tryAcquire(lanes, task);
         if (permits != null) {
             start(task, permits);
         }
@@ -320,18 +319,53 @@ public final class Dispatcher {
         store.whenCommitted(task.attempt);
     }
 
-    private void startWaiting(Lanes lanes, TaskQueue queue) {
-        while (queue.isDue() && catchUp.allows() && store.backpressure().hasRoom()) {
-            boolean newest = queue.lane().isFirstAttempt() && lanes.circuit.wantsNewest();
-            Task task = Objects.requireNonNull(newest ? queue.peekLast() : queue.peek());
-            Permits permits = tryAcquire(lanes, queue, task);
-            if (permits == null) {
+    /** Takes a lane's two queues as one, but for tasks that are suspected: those go last, and hold up no other. */
+    private void startWaiting(Lanes lanes, Lanes.Pair pair) {
+        boolean mainOpen = true;
+        boolean asideOpen = true;
+        int setAside = 0;
+        while ((pair.main().isDue() || pair.aside().isDue())
+                && catchUp.allows()
+                && store.backpressure().hasRoom()) {
+            boolean newest = pair.main().lane().isFirstAttempt() && lanes.circuit.wantsNewest();
+            Task main = mainOpen ? next(pair.main(), newest) : null;
+            Task aside = asideOpen ? next(pair.aside(), newest) : null;
+            Task task = main == null || (aside != null && comesBefore(aside, main, newest) && !lanes.suspects(aside))
+                    ? aside
+                    : main;
+            if (task == null) {
                 return;
             }
-            queue.remove(task);
-            catchUp.started(weightOf(task));
-            start(task, permits);
+            boolean fromMain = task.equals(main);
+            Permits permits = tryAcquire(lanes, task);
+            if (permits != null) {
+                (fromMain ? pair.main() : pair.aside()).remove(task);
+                catchUp.started(weightOf(task));
+                start(task, permits);
+            } else if (!lanes.suspects(task)) {
+                return;
+            } else if (!fromMain) {
+                asideOpen = false;
+            } else if (setAside++ < SET_ASIDE_AT_A_TIME && !lanes.circuit.isDown()) {
+                // In an outage this would only rewrite the backlog.
+                pair.main().remove(task);
+                task.subject = store.slots().current(task.subject);
+                pair.aside().add(task);
+            } else {
+                mainOpen = false;
+            }
         }
+    }
+
+    private static @Nullable Task next(TaskQueue queue, boolean newest) {
+        if (!queue.isDue()) {
+            return null;
+        }
+        return newest ? queue.peekLast() : queue.peek();
+    }
+
+    private static boolean comesBefore(Task task, Task other, boolean newest) {
+        return (task.place.compareTo(other.place) > 0) == newest;
     }
 
     private void pollWhileWaiting() {
@@ -435,19 +469,20 @@ public final class Dispatcher {
                 store.id() + " has no operation " + call.operation().word());
     }
 
-    private @Nullable Permits tryAcquire(Lanes lanes, TaskQueue queue, Task task) {
+    private @Nullable Permits tryAcquire(Lanes lanes, Task task) {
         Call call = task.call;
+        Lane lane = lanes.laneOf(task);
         if (!store.share().hasRoomForCall(isForward(call))) {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.
         LookUp lookUp = isForward(call) && needsReconciling(task)
-                ? LookUp.tryAcquire(ledgers, queue.lane(), task.throttles)
+                ? LookUp.tryAcquire(ledgers, lane, task.throttles)
                 : LookUp.NOWHERE;
         if (lookUp == null) {
             return null;
         }
-        Gate.Permit permit = lanes.circuit.tryAcquire(queue.lane(), task.throttles);
+        Gate.Permit permit = lanes.circuit.tryAcquire(lane, task.throttles, task.traitsAt(outlet.provider()));
         if (permit == null) {
             lookUp.cancel();
             return null;

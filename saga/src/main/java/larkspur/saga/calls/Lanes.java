@@ -7,34 +7,63 @@ import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Lane;
 import larkspur.saga.transactions.ServiceStore;
 
-/** One operation's way through the gate, with a queue for each lane. So no call waits behind one that the gate is holding back. */
+/** One operation's way through the gate, with two queues for each lane. So no call waits behind one that the gate is holding back. */
 final class Lanes {
+    /** One lane's queues. Calls that the gate {@linkplain Gate.Circuit#suspects suspects} wait aside. */
+    record Pair(TaskQueue main, TaskQueue aside) {}
+
     final Call.Operation operation;
     final Gate.Circuit circuit;
 
     /** In order of priority. */
+    final List<Pair> pairs;
+
     final List<TaskQueue> queues;
 
+    private final Provider provider;
     private final boolean forward;
 
     Lanes(ServiceStore store, Outlet outlet, Call.Operation operation) {
         this.operation = operation;
+        this.provider = outlet.provider();
         this.circuit = outlet.gate().circuit(operation.word());
         this.forward = operation.equals(outlet.caller().forwardOperation());
-        this.queues = (forward
+        Call.Format format = outlet.caller().callFormat();
+        this.pairs = (forward
                         ? Stream.of(Lane.SECOND, Lane.RETRY, Lane.FIRST, Lane.REPLAY)
                         : Stream.of(Lane.SECOND, Lane.RETRY, Lane.URGENT))
-                .map(lane -> new TaskQueue(store, outlet.caller().callFormat(), operation, lane))
+                .map(lane -> new Pair(
+                        new TaskQueue(store, format, operation, lane, false),
+                        new TaskQueue(store, format, operation, lane, true)))
                 .toList();
+        this.queues =
+                pairs.stream().flatMap(pair -> Stream.of(pair.main, pair.aside)).toList();
     }
 
     TaskQueue queueOf(Task task) {
-        Lane lane = task.retryLane != null ? task.retryLane : firstLaneOf(task.call);
-        int index = 0;
-        while (queues.get(index).lane() != lane) {
-            index++;
+        Pair pair = pairOf(task);
+        return suspects(task) ? pair.aside : pair.main;
+    }
+
+    /** Whether it would overtake a task by starting now. Passing one that is suspected doesn't count, unless both are. */
+    boolean hasOthersBefore(Task task) {
+        Pair pair = pairOf(task);
+        Task aside = pair.aside.peek();
+        return pair.main.peek() != null || (aside != null && (suspects(task) || !suspects(aside)));
+    }
+
+    Lane laneOf(Task task) {
+        if (task.retryLane != null) {
+            return task.retryLane;
         }
-        return queues.get(index);
+        if (!forward) {
+            return Lane.URGENT;
+        }
+        return task.call.replay() == 0 ? Lane.FIRST : Lane.REPLAY;
+    }
+
+    boolean suspects(Task task) {
+        return circuit.suspects(task.traitsAt(provider));
     }
 
     boolean isEmpty() {
@@ -50,10 +79,12 @@ final class Lanes {
         return false;
     }
 
-    private Lane firstLaneOf(Call call) {
-        if (!forward) {
-            return Lane.URGENT;
+    private Pair pairOf(Task task) {
+        Lane lane = laneOf(task);
+        int index = 0;
+        while (pairs.get(index).main.lane() != lane) {
+            index++;
         }
-        return call.replay() == 0 ? Lane.FIRST : Lane.REPLAY;
+        return pairs.get(index);
     }
 }

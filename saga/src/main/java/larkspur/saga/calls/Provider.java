@@ -21,6 +21,11 @@ public interface Provider {
     /** Asks, with no effect, whether an operation would be served. */
     void ping(Call.Operation operation, Consumer<Boolean> callback);
 
+    /** The {@linkplain larkspur.saga.gate.Traits traits} of a call. It makes no request. */
+    default int[] traitsOf(Subject subject, Call call) {
+        return new int[0];
+    }
+
     /** How a request ended. A timeout is not a no. */
     sealed interface Answer {}
 
@@ -30,8 +35,16 @@ public interface Provider {
     /** A subject's verdicts, in the order of their execution. */
     record Listed(List<Verdict> verdicts) implements Answer {}
 
-    /** Nothing has executed under the key, and nothing will. */
-    record Blocked() implements Answer {}
+    /**
+     * Nothing has executed under the key, and nothing will.
+     *
+     * @param late whether the answer shows that by the provider's clock the call's deadline had passed
+     */
+    record Blocked(boolean late) implements Answer {
+        public Blocked() {
+            this(false);
+        }
+    }
 
     /**
      * The provider is over its capacity.

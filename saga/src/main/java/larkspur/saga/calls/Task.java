@@ -5,6 +5,7 @@ import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
 import larkspur.rules.UnreadableException;
 import larkspur.saga.gate.Gate;
+import larkspur.saga.gate.Traits;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.StoredTask;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class Task extends Slot.Pin {
     /** How many of its last tries were throttled, in a row. A slot doesn't log it. */
     int throttles;
 
+    /** How many more of its keys may turn out to have been closed in a time that a restore has forgotten. A slot doesn't log it. */
+    int forgottenKeys;
+
     /** The outage clock when the task was made. */
     long outageMillis;
 
@@ -56,6 +60,8 @@ final class Task extends Slot.Pin {
 
     @Nullable
     CallAttempt attempt;
+
+    private int @Nullable [] traits;
 
     Task(int service, Call.Format format, Slot subject, Call call, Place place) {
         super(service);
@@ -107,6 +113,7 @@ final class Task extends Slot.Pin {
         task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
         task.unusableSince = row.getUnusableSince();
         task.throttles = row.getThrottles();
+        task.forgottenKeys = row.getForgottenKeys();
         task.error = row.getError();
         return task;
     }
@@ -117,8 +124,18 @@ final class Task extends Slot.Pin {
                 .setOutageMillis(outageMillis)
                 .setUnusableSince(unusableSince)
                 .setThrottles(throttles)
+                .setForgottenKeys(forgottenKeys)
                 .setError(error);
         return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
+    }
+
+    Traits traitsAt(Provider provider) {
+        return () -> {
+            if (traits == null) {
+                traits = provider.traitsOf(subject, call);
+            }
+            return traits;
+        };
     }
 
     /** About what it takes in memory, or in a request. */

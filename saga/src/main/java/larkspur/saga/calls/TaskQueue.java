@@ -44,12 +44,14 @@ final class TaskQueue {
     /** Tasks from here on are only in the store. Null if there are none. */
     private @Nullable Place unread = new Place(0, 0);
 
-    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane) {
+    /** @param aside whether it is the lane's queue for calls that the gate suspects */
+    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane, boolean aside) {
         this.store = store;
         this.format = format;
         this.operation = operation;
         this.lane = lane;
         this.prefix = ByteString.copyFromUtf8(operation.word()
+                + (aside ? "/a" : "")
                 + switch (lane) {
                     case URGENT, FIRST -> "/f";
                     case SECOND -> "/s";

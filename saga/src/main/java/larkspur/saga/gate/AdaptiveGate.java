@@ -14,16 +14,13 @@ import org.jspecify.annotations.Nullable;
  * A gate that learns from how its own calls end. A call needs an operation that is not {@linkplain Silence silent} (or else one of
  * the {@link Probes}), a place in the {@link RetryShare} if it keeps failing, and its {@link Turns turn} at the provider's {@link
  * Rate}. Some orders' trouble must not pass for the provider's: the {@link HealthCheck} tells the two apart for failures, and {@link
- * Throttling} for 429s.
+ * Throttling} for 429s. Where the calls in trouble have a {@link Likeness}, limits fall on that kind of call and spare the others.
  */
 public final class AdaptiveGate implements Gate {
     static final int MAX_IN_FLIGHT = 30_000;
 
-    /** Leaves room for undos and captures when forward calls hang. */
-    private static final double PART_UNLESS_URGENT = 0.9;
-
-    /** Leaves room for healthy orders when the calls of those that have had trouble hang. */
-    private static final double PART_FOR_TROUBLED = 0.4;
+    /** So many calls that are unlike all the failed ones may be in flight to an operation that is silent. */
+    private static final int MOST_SCOUTS = 4;
 
     private static final Endpoint UNKNOWN = new Endpoint() {
         @Override
@@ -48,8 +45,7 @@ public final class AdaptiveGate implements Gate {
     private final Map<String, Operation> operations = new LinkedHashMap<>();
     private final RecentCalls recent = new RecentCalls();
     private final Endpoint endpoint;
-    private int inFlight;
-    private int troubledInFlight;
+    private final Room room;
     private long answeredAt;
 
     /** For a provider that answers no health check, and takes any number of calls at once. */
@@ -60,6 +56,7 @@ public final class AdaptiveGate implements Gate {
     /** @param nodes about how many call the provider, each through a gate of its own */
     public AdaptiveGate(LongSupplier nanoTime, RandomGenerator random, IntSupplier nodes, Endpoint endpoint) {
         this.endpoint = endpoint;
+        this.room = new Room(() -> Math.min(MAX_IN_FLIGHT, endpoint.concurrency()));
         // Counting from zero lets the parts compare times directly, wherever the clock starts.
         long origin = nanoTime.getAsLong();
         this.clock = () -> nanoTime.getAsLong() - origin;
@@ -79,21 +76,17 @@ public final class AdaptiveGate implements Gate {
                 .map(Map.Entry::getKey)
                 .toList();
         long now = clock.getAsLong();
-        return new Status(down, rate.limit(now), inFlight, recent.calls(now), recent.failures(now));
-    }
-
-    /** A call that waited for a connection would spend its time-out there, and its wait would pass for the provider's silence. */
-    private boolean hasRoom(Lane lane) {
-        int most = Math.min(MAX_IN_FLIGHT, endpoint.concurrency());
-        return inFlight < (lane == Lane.URGENT ? most : most * PART_UNLESS_URGENT)
-                && (!lane.hasHadTrouble() || troubledInFlight < most * PART_FOR_TROUBLED);
+        return new Status(down, rate.limit(now), room.inFlight(), recent.calls(now), recent.failures(now));
     }
 
     private final class Operation implements Circuit {
         private final HealthCheck health;
         private final Silence silence;
         private final Throttling throttling = new Throttling();
-        private final RetryShare retries = new RetryShare();
+        private final FailingKind failingKind = new FailingKind();
+        private final ThrottledKind throttledKind = new ThrottledKind(rate);
+        private final RetryShare otherRetries = new RetryShare();
+        private final RetryShare failingKindsRetries = new RetryShare();
         private final Probes.Prober prober = probes.newProber();
         private final Turns.Taker taker = turns.newTaker();
 
@@ -105,6 +98,7 @@ public final class AdaptiveGate implements Gate {
 
         private long lastFailedSentAt;
         private long firstAttempts;
+        private int scouts;
 
         Operation(String name) {
             this.health = new HealthCheck(then -> endpoint.checkHealth(name, then), clock, this::passedCheck);
@@ -112,16 +106,25 @@ public final class AdaptiveGate implements Gate {
         }
 
         @Override
-        public @Nullable Permit tryAcquire(Lane lane, int throttles) {
-            if (!hasRoom(lane)) {
-                return null;
-            }
+        public @Nullable Permit tryAcquire(Lane lane, int throttles, Traits traits) {
             long now = clock.getAsLong();
-            boolean probe = silence.holds(lane, now);
-            if (!(probe ? tryProbe(lane, now) : admits(lane, now))) {
+            if (!room.admits(lane, traits, now)) {
                 return null;
             }
-            return new Call(lane, throttles, probe, silence.watch(lane, now), rate.spend(now));
+            boolean probe = silence.holds(lane, now);
+            boolean scout = probe && scouts < MOST_SCOUTS && failingKind.spares(traits, now);
+            if (!(probe ? scout || tryProbe(lane, now) : admits(lane, traits, now))) {
+                return null;
+            }
+            return new Call(lane, throttles, traits, probe, scout, now);
+        }
+
+        @Override
+        public boolean suspects(Traits traits) {
+            long now = clock.getAsLong();
+            return failingKind.includes(traits, now)
+                    || throttledKind.includes(traits, now)
+                    || room.isFilledBy(traits, now);
         }
 
         /** Only a real call can show that an order's last try would have been hopeless, so a hastened probe is never a check. */
@@ -143,13 +146,21 @@ public final class AdaptiveGate implements Gate {
             }
         }
 
-        private boolean admits(Lane lane, long now) {
+        private boolean admits(Lane lane, Traits traits, long now) {
+            Rate kindsRate = throttledKind.rateOf(traits, now);
+            if (kindsRate != null && !kindsRate.allows(now)) {
+                return false;
+            }
             return switch (lane) {
                 case URGENT -> rate.allowsUrgent(now);
                 case FIRST, REPLAY -> takesTurn(taker, now);
                 case SECOND -> takesTurn(secondTaker, now);
-                case RETRY -> retries.allows(now) && takesTurn(taker, now);
+                case RETRY -> retriesOf(traits, now).allows(now) && takesTurn(taker, now);
             };
+        }
+
+        private RetryShare retriesOf(Traits traits, long now) {
+            return failingKind.includes(traits, now) ? failingKindsRetries : otherRetries;
         }
 
         private boolean takesTurn(Turns.Taker whose, long now) {
@@ -192,7 +203,12 @@ public final class AdaptiveGate implements Gate {
         private final class Call implements Permit {
             private final Lane lane;
             private final int throttles;
+            private final Traits traits;
             private final boolean probe;
+            private final boolean scout;
+            private final Room.Place place;
+            private final RetryShare retries;
+            private final @Nullable Rate kindsRate;
 
             private final long slot;
             private int requests = 1;
@@ -201,16 +217,22 @@ public final class AdaptiveGate implements Gate {
             private boolean sent;
             private long sentAt;
 
-            Call(Lane lane, int throttles, boolean probe, Silence.Watch watch, long slot) {
-                inFlight++;
-                firstAttempts += lane.isFirstAttempt() ? 1 : 0;
-                troubledInFlight += lane.hasHadTrouble() ? 1 : 0;
-                this.throttles = throttles;
-                this.watch = watch;
+            Call(Lane lane, int throttles, Traits traits, boolean probe, boolean scout, long now) {
                 this.lane = lane;
+                this.throttles = throttles;
+                this.traits = traits;
                 this.probe = probe;
-
-                this.slot = slot;
+                this.scout = scout;
+                this.place = room.take(lane, traits);
+                this.watch = silence.watch(lane, now);
+                this.slot = rate.spend(now);
+                this.retries = retriesOf(traits, now);
+                this.kindsRate = throttledKind.rateOf(traits, now);
+                firstAttempts += lane.isFirstAttempt() ? 1 : 0;
+                scouts += scout ? 1 : 0;
+                if (kindsRate != null) {
+                    kindsRate.spend(now);
+                }
                 if (lane == Lane.RETRY) {
                     retries.spend();
                 }
@@ -229,6 +251,9 @@ public final class AdaptiveGate implements Gate {
             public void countLookup() {
                 requests++;
                 rate.spendAgain(slot);
+                if (kindsRate != null) {
+                    kindsRate.spendAgain(slot);
+                }
             }
 
             @Override
@@ -237,14 +262,17 @@ public final class AdaptiveGate implements Gate {
                     throw new IllegalStateException("A permit was finished twice");
                 }
                 finished = true;
-                inFlight--;
-                troubledInFlight -= lane.hasHadTrouble() ? 1 : 0;
+                room.free(place);
+                scouts -= scout ? 1 : 0;
                 long now = clock.getAsLong();
                 if (reported == Result.THROTTLED) {
                     throttling.throttled(throttles, now);
                 }
                 Result result = reported == Result.THROTTLED && singlesOut(throttles + 1) ? Result.FAILED : reported;
                 retries.settle(lane, result);
+                if (result == Result.ANSWERED) {
+                    (retries == otherRetries ? failingKindsRetries : otherRetries).settle(lane, result);
+                }
 
                 if ((probe || lane == Lane.RETRY) && result != Result.UNUSED && result != Result.LOOKED_UP) {
                     failedInARow = result == Result.FAILED ? failedInARow + 1 : 0;
@@ -255,12 +283,12 @@ public final class AdaptiveGate implements Gate {
                     case ANSWERED -> {
                         answeredAt = now;
                         throttling.answered(throttles, sentAt, now);
+                        failingKind.answered(traits, now);
+                        throttledKind.answered(traits, now);
                         heard(now);
                     }
                     case THROTTLED -> {
-                        if (!isThrottledByItself(now)) {
-                            rate.throttled(slot, requests, throttling.isUndecided(now), now);
-                        }
+                        slowDown(now);
                         // A provider that others have already filled is back. Otherwise a 429 says nothing of the
                         // operation, which may be down behind the provider's limiter.
                         if (probe) {
@@ -272,9 +300,27 @@ public final class AdaptiveGate implements Gate {
                     case LOOKED_UP -> silence.unsent(watch);
                     case UNUSED -> {
                         rate.refund(slot, requests);
+                        if (kindsRate != null) {
+                            kindsRate.refund(slot, requests);
+                        }
                         silence.unsent(watch);
                     }
-                    case FAILED -> {} // It stays unanswered, which is all that Silence asks.
+                    // It stays unanswered, which is all that Silence asks.
+                    case FAILED -> {
+                        if (traits != Traits.NONE) {
+                            failingKind.failed(traits, now);
+                        }
+                    }
+                }
+            }
+
+            private void slowDown(long now) {
+                Rate exceeded = throttledKind.throttled(traits, now);
+                if (!isThrottledByItself(now)) {
+                    exceeded.throttled(slot, requests, throttling.isUndecided(now), now);
+                    if (exceeded != rate) {
+                        rate.refund(slot, requests);
+                    }
                 }
             }
 

@@ -77,11 +77,18 @@ public interface Gate {
          * @param throttles how many of this call's last tries were throttled, in a row
          */
         @Nullable
-        Permit tryAcquire(Lane lane, int throttles);
+        Permit tryAcquire(Lane lane, int throttles, Traits traits);
+
+        default @Nullable Permit tryAcquire(Lane lane, int throttles) {
+            return tryAcquire(lane, throttles, Traits.NONE);
+        }
 
         default @Nullable Permit tryAcquire(Lane lane) {
             return tryAcquire(lane, 0);
         }
+
+        /** Whether calls like this one are failing, throttled or hanging. It may be refused a permit that another would get. */
+        boolean suspects(Traits traits);
 
         /** Whether a call that was throttled so often is being turned down for its own sake, while the provider serves others. */
         boolean singlesOut(int throttles);

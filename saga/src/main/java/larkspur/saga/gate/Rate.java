@@ -80,6 +80,20 @@ final class Rate {
         this.nodes = nodes;
     }
 
+    /** One that goes on from this one's state. */
+    Rate copy() {
+        Rate copy = new Rate(nodes);
+        System.arraycopy(accepted, 0, copy.accepted, 0, SLOTS);
+        copy.slot = slot;
+        copy.throttledSlot = throttledSlot;
+        copy.restartedSlot = restartedSlot;
+        copy.perSecond = perSecond;
+        copy.usualPerSecond = usualPerSecond;
+        copy.tokens = tokens;
+        copy.filledAt = filledAt;
+        return copy;
+    }
+
     boolean allows(long now) {
         advance(now);
         return tokens >= 1;
@@ -199,7 +213,9 @@ final class Rate {
 
     private void count(long permitSlot, int requests) {
         if (slot - permitSlot < SLOTS) {
-            accepted[(int) (permitSlot % SLOTS)] += requests;
+            // A kind's own rate may hear of a call that it never counted.
+            int index = (int) (permitSlot % SLOTS);
+            accepted[index] = Math.max(0, accepted[index] + requests);
         }
     }
 }

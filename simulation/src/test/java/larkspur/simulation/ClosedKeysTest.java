@@ -1,0 +1,46 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
+import org.junit.jupiter.api.Test;
+
+/** A look-up doesn't list closed keys, so after a restore a step sends those again. */
+class ClosedKeysTest {
+    @Test
+    void keysThatWereClosedSinceTheBackupAreNoFailureOfTheWarehouse() {
+        AtomicBoolean limiting = new AtomicBoolean(true);
+        Plant limiter = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, callback) -> {
+                    if (limiting.get() && request.path().equals("/v1/reserve")) {
+                        loop.execute(() -> callback.accept(HttpResponse.of(429, "text/plain", new byte[0])));
+                    } else {
+                        client.send(request, timeout, callback);
+                    }
+                };
+            }
+        };
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), limiter, shop -> {
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(45);
+            limiting.set(false);
+            shop.world.backups.restore(copy);
+            shop.awaitNodes();
+            shop.idle(5);
+
+            assertThat(shop.world.providers.calls())
+                    .filteredOn(call -> call.getResult().equals("blocked"))
+                    .hasSizeGreaterThan(5);
+            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+        });
+    }
+}
