@@ -98,7 +98,7 @@ class StartingIT {
             // By its own folder, and then, as on a folder of 0.1.0, by its peers.
             requireRefusal(cluster, twoRegions, "those in " + data(cluster, 0));
             Files.delete(data(cluster, 0).resolve("regions"));
-            requireRefusal(cluster, twoRegions, "running founders");
+            requireRefusal(cluster, twoRegions, "running nodes");
 
             start(cluster, 0, option -> option.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"));
             cluster.awaitReady(0);

@@ -307,7 +307,7 @@ public final class AdaptiveGate implements Gate {
                     }
                     // It stays unanswered, which is all that Silence asks.
                     case FAILED -> {
-                        if (traits != Traits.NONE) {
+                        if (traits.hashes().length > 0) {
                             failingKind.failed(traits, now);
                         }
                     }
