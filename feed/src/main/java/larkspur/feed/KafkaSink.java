@@ -43,6 +43,10 @@ public final class KafkaSink implements Sink {
 
     private final Executor thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("feed").daemon().factory());
+    /** So that one shard's slow reading holds up no other's sends. */
+    private final Executor readerThread = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("feed-reader").daemon().factory());
+
     private final Map<String, Object> settings;
     private final String topic;
     private @Nullable CheckedProducer producer;
@@ -73,21 +77,28 @@ public final class KafkaSink implements Sink {
             IntPredicate buckets,
             Consumer<Stretch> then,
             Consumer<String> onFailure) {
+        String cluster = Destination.parse(from.getDestination()).cluster();
         attempt(
                 () -> {
                     CheckedProducer guide = connected();
-                    requireCluster(
-                            guide, Destination.parse(from.getDestination()).cluster());
-                    if (reader == null) {
-                        reader = new TopicReader(settings, probedLeaders(guide), topic);
-                    }
-                    Stretch stretch = reader.read(from, ends, buckets);
-                    if (stretch.isLast()) {
+                    requireCluster(guide, cluster);
+                    return guide.kafka().partitionsFor(topic);
+                },
+                partitions -> readerThread.execute(() -> {
+                    try {
+                        if (reader == null) {
+                            reader = TopicReader.open(settings, probedLeaders(partitions), topic);
+                        }
+                        Stretch stretch = reader.read(from, ends, buckets);
+                        if (stretch.isLast()) {
+                            closeReader();
+                        }
+                        then.accept(stretch);
+                    } catch (IOException | RuntimeException | LinkageError e) {
+                        onFailure.accept(describe(e));
                         closeReader();
                     }
-                    return stretch;
-                },
-                then,
+                }),
                 onFailure);
     }
 
@@ -97,7 +108,6 @@ public final class KafkaSink implements Sink {
                 then.accept(work.call());
             } catch (Exception | LinkageError e) {
                 onFailure.accept(explain(e));
-                closeReader();
                 retire(producer);
             }
         });
@@ -114,9 +124,9 @@ public final class KafkaSink implements Sink {
     }
 
     /** Kafka's consumer takes any answer's first bytes for a length too, so it is shown only what answers as a broker. */
-    private List<String> probedLeaders(CheckedProducer guide) throws IOException {
+    private List<String> probedLeaders(List<PartitionInfo> partitions) throws IOException {
         Set<String> brokers = new TreeSet<>();
-        for (PartitionInfo partition : guide.kafka().partitionsFor(topic)) {
+        for (PartitionInfo partition : partitions) {
             Node leader = partition.leader();
             if (leader != null && brokers.add(Utils.formatAddress(leader.host(), leader.port()))) {
                 Optional<String> objection =

@@ -12,12 +12,15 @@ import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.TopicPosition;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.network.Selectable;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.utils.Time;
@@ -25,9 +28,11 @@ import org.apache.kafka.common.utils.Timer;
 
 /** Reads the feed's own topic back, in no consumer group. It blocks. */
 final class TopicReader implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofSeconds(5);
-    /** Other shards' sends wait meanwhile. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+    /** From its first answer on, so that even a slow broker's answer reaches the shard that asked. Other shards wait meanwhile. */
     private static final Duration ONE_STRETCH = Duration.ofMillis(500);
+
+    private static final Duration ONE_POLL = Duration.ofMillis(100);
 
     /** A stretch ends with the poll that has brought this many, since a shard takes them in one transaction. */
     private static final int ENOUGH_EVENTS = 2000;
@@ -35,10 +40,15 @@ final class TopicReader implements AutoCloseable {
     private static final int FETCH_BYTES = 1 << 20;
 
     private final String topic;
-    private final KafkaConsumer<String, byte[]> consumer;
+    private final Consumer<String, byte[]> consumer;
+
+    TopicReader(Consumer<String, byte[]> consumer, String topic) {
+        this.consumer = consumer;
+        this.topic = topic;
+    }
 
     /** It logs in as the producer does. */
-    TopicReader(Map<String, Object> producerSettings, List<String> brokers, String topic) {
+    static TopicReader open(Map<String, Object> producerSettings, List<String> brokers, String topic) {
         Map<String, Object> settings = new HashMap<>(producerSettings);
         settings.keySet()
                 .removeIf(name -> name.equals(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG)
@@ -50,8 +60,9 @@ final class TopicReader implements AutoCloseable {
         settings.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, FETCH_BYTES);
         settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         settings.put(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) PATIENCE.toMillis());
-        this.topic = topic;
-        this.consumer = new KafkaConsumer<>(settings, new StringDeserializer(), new ByteArrayDeserializer());
+        settings.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
+        return new TopicReader(
+                new KafkaConsumer<>(settings, new StringDeserializer(), new ByteArrayDeserializer()), topic);
     }
 
     /** See {@link Sink#read}. */
@@ -66,10 +77,12 @@ final class TopicReader implements AutoCloseable {
         consumer.resume(unread);
         unread.forEach(partition -> consumer.seek(partition, next.getOrDefault(partition.partition(), 0L)));
         List<FeedEvent> events = new ArrayList<>();
-        for (Timer timer = Time.SYSTEM.timer(ONE_STRETCH);
+        Map<Integer, Long> starts = Map.copyOf(next);
+        boolean answered = unread.isEmpty();
+        for (Timer timer = Time.SYSTEM.timer(PATIENCE);
                 timer.notExpired() && !unread.isEmpty() && events.size() < ENOUGH_EVENTS;
                 timer.update()) {
-            for (ConsumerRecord<String, byte[]> record : consumer.poll(Duration.ofMillis(timer.remainingMs()))) {
+            for (ConsumerRecord<String, byte[]> record : consumer.poll(ONE_POLL)) {
                 if (record.value() != null
                         && record.key() != null
                         && OrderRef.bucketOf(record.key()).stream().anyMatch(buckets)) {
@@ -83,6 +96,13 @@ final class TopicReader implements AutoCloseable {
                     consumer.pause(List.of(partition));
                 }
             }
+            if (!answered && !next.equals(starts)) {
+                answered = true;
+                timer.updateAndReset(ONE_STRETCH.toMillis());
+            }
+        }
+        if (!answered) {
+            throw new TimeoutException("no broker has given any of it in " + PATIENCE.toSeconds() + " s");
         }
         return new Sink.Stretch(events, next, ends);
     }

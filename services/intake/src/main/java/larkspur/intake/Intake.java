@@ -194,7 +194,10 @@ public final class Intake implements Answerer<Request, Reply> {
                                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
                         .setFeedBacklog(FeedOutbox.backlog(tx));
             case TAKE_COUNTS -> Reply.newBuilder().setBacklog(Backlogs.takeUncounted(tx));
-            case READ_FEED -> Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));
+            case READ_FEED -> {
+                storefront.turnFeed(tx);
+                yield Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));
+            }
             case CHORE -> chores.answer(tx, request.getChore());
             case BORROW -> Reply.newBuilder().setLoan(loans.lend(tx, request.getBorrow()));
             case TAKE_LOAN -> {

@@ -31,7 +31,7 @@ public final class FeedOutbox {
 
     /** Returns whether the feed is on afterwards. */
     public static boolean turn(Transaction tx, FeedMode mode, long lastAcceptedAt) {
-        FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
+        FeedBounds bounds = bounds(tx);
         if (mode == FeedMode.ON && !bounds.getOn()) {
             Tables.FEED_BOUNDS.set(
                     tx,
@@ -64,7 +64,7 @@ public final class FeedOutbox {
     }
 
     public static void add(Transaction tx, FeedEvent event) {
-        FeedBounds.Builder bounds = Tables.FEED_BOUNDS.get(tx).toBuilder();
+        FeedBounds.Builder bounds = bounds(tx).toBuilder();
         if (bounds.getOn()) {
             Tables.FEED_EVENTS.insert(
                     tx, Bytes.of(bounds.setLast(bounds.getLast() + 1).getLast()), event);
@@ -76,7 +76,7 @@ public final class FeedOutbox {
 
     /** A late or repeated request does no harm, since what a broker has acknowledged stays acknowledged. */
     public static FeedPage.Builder read(Transaction tx, ReadFeed request) {
-        FeedBounds before = Tables.FEED_BOUNDS.get(tx);
+        FeedBounds before = bounds(tx);
         FeedBounds.Builder bounds = before.toBuilder();
         FeedPage.Builder page = FeedPage.newBuilder().setIncarnation(tx.incarnation());
         if (request.getIncarnation() == tx.incarnation()) {
@@ -98,7 +98,7 @@ public final class FeedOutbox {
     }
 
     public static FeedBacklog.Builder backlog(Transaction tx) {
-        FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
+        FeedBounds bounds = bounds(tx);
         long oldest = bounds.getAside() > 0 ? bounds.getAsideSince() : tx.wallMillis();
         if (bounds.getLast() > bounds.getGone()) {
             oldest = Math.min(oldest, event(tx, bounds.getGone() + 1).getAt());
@@ -115,6 +115,14 @@ public final class FeedOutbox {
                 .setOrder(event.getOrder())
                 .setSequence(event.getSequence())
                 .build();
+    }
+
+    /** Earlier releases sent each event under the order's own count, so those that they have left have their final sequence. */
+    private static FeedBounds bounds(Transaction tx) {
+        FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
+        return bounds.getRememberedUntil() == 0 && bounds.getNumbered() == 0
+                ? bounds.toBuilder().setNumbered(bounds.getLast()).build()
+                : bounds;
     }
 
     private static long waiting(FeedBounds bounds) {
@@ -145,7 +153,8 @@ public final class FeedOutbox {
 
     private static void takeReadBack(Transaction tx, FeedBounds.Builder bounds, ReadBack found) {
         // A sequence that is settled here was the same in any time that has been forgotten.
-        Set<EventName> settled = LongStream.rangeClosed(bounds.getGone() + 1, bounds.getNumbered())
+        long lastRead = Math.min(bounds.getNumbered(), bounds.getGone() + MOST_EVENTS);
+        Set<EventName> settled = LongStream.rangeClosed(bounds.getGone() + 1, lastRead)
                 .mapToObj(number -> nameOf(event(tx, number)))
                 .collect(Collectors.toSet());
         for (FeedEvent event : found.getEventsList()) {

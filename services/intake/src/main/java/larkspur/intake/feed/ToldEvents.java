@@ -23,6 +23,9 @@ final class ToldEvents {
     private static final ByteString PREFIX = Bytes.ofByte('t');
     private static final Set<Kind> ENDINGS = Set.of(Kind.ORDER_CONFIRMED, Kind.ORDER_REJECTED, Kind.ORDER_CANCELLED);
 
+    private static final List<Kind> COURSE =
+            List.of(Kind.PAYMENT_AUTHORIZED, Kind.STOCK_RESERVED, Kind.ORDER_CONFIRMED, Kind.PAYMENT_CAPTURED);
+
     private ToldEvents() {}
 
     /** An order that was accepted after the copy is lost, and needs no note. */
@@ -79,6 +82,10 @@ final class ToldEvents {
         return switch (event.getKind()) {
             case ORDER_STUCK, ORDER_REPLAYED -> same || ENDINGS.contains(told.getKind());
             case PAYMENT_CAPTURE_FAILED -> same || told.getKind() == Kind.PAYMENT_CAPTURED;
+            // The topic may no longer have an event that a later one implies.
+            case ORDER_PLACED -> true;
+            case PAYMENT_AUTHORIZED, STOCK_RESERVED, ORDER_CONFIRMED ->
+                COURSE.indexOf(told.getKind()) >= COURSE.indexOf(event.getKind());
             default -> told.getKind() == event.getKind();
         };
     }
