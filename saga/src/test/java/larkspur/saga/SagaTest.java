@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import larkspur.replication.Assignment;
@@ -25,10 +26,13 @@ import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
 import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.v1.SagaMessage;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.testkit.SimulatedNetwork.Conditions;
+import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
+import larkspur.testkit.Tap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +72,7 @@ class SagaTest {
     private Simulation simulation;
     private SimulatedCluster cluster;
     private boolean overloaded;
+    private Function<SimulatedProcess, Tap.Filter> uplink = _ -> (_, _, message) -> message;
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6})
@@ -132,6 +137,31 @@ class SagaTest {
         assertThat(ask(sink, "taken")).isEqualTo(emitted);
         assertThat(ask(sink, "out of order")).isZero();
         assertThat(ask(source, "outbox rows")).isZero();
+    }
+
+    @Test
+    void aSlowLinkThatStallsIsNotFilledWithRepeats() {
+        start(1);
+        long nanosPerByte = 5000;
+        long[] freeAt = {simulation.loop().nanoTime() + Duration.ofSeconds(12).toNanos()};
+        uplink = process -> (to, topic, message) -> {
+            if (!(message instanceof SagaMessage sent && sent.hasDelivery() && SOURCE_NODES.contains(process.node()))) {
+                return message;
+            }
+            long now = simulation.loop().nanoTime();
+            freeAt[0] = Math.max(now, freeAt[0]) + nanosPerByte * message.getSerializedSize();
+            simulation
+                    .loop()
+                    .schedule(
+                            Duration.ofNanos(freeAt[0] - now),
+                            () -> process.network().send(to, topic, message));
+            return null;
+        };
+        emitFor(1000);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(ask(sink, "taken")).isEqualTo(1000);
+        assertThat(freeAt[0]).isLessThan(simulation.loop().nanoTime());
     }
 
     @Test
@@ -473,7 +503,9 @@ class SagaTest {
                     process.node(),
                     process.loop(),
                     process.ticker(),
-                    process.network(),
+                    new Tap(
+                            process.network(),
+                            (to, topic, message) -> uplink.apply(process).pass(to, topic, message)),
                     InstantSource.fixed(Instant.EPOCH),
                     simulation.newRandom());
             Saga saga = new Saga(world, stores, placement, List.of(Participant.of(source), Participant.of(sink)));

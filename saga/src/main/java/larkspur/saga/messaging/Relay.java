@@ -56,6 +56,9 @@ public final class Relay {
     private int firstHop;
 
     private long progressMillis;
+    /** After a silence it is one batch, and grows by what is acknowledged. The link may only be slow, and repeats would fill it. */
+    private int creditBytes = CREDIT_BYTES;
+
     private boolean turnedDown;
     private boolean broken;
 
@@ -106,10 +109,13 @@ public final class Relay {
             stopForGood();
             return;
         }
+        // Even the receipt of a repeat shows that the link is working through what was sent.
+        progressMillis = store.elapsedMillis();
         mark = Math.max(mark, receipt.getMark());
         while (!unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() <= mark) {
-            unacknowledgedBytes -= unacknowledged.removeFirst().bytes();
-            progressMillis = store.elapsedMillis();
+            int bytes = unacknowledged.removeFirst().bytes();
+            unacknowledgedBytes -= bytes;
+            creditBytes = Math.min(CREDIT_BYTES, creditBytes + bytes);
         }
         // After a change of leader here, the subscriber may be far ahead of the oldest batch that is kept.
         cursor = Math.max(cursor, Math.min(mark, outbox.committed()));
@@ -121,6 +127,7 @@ public final class Relay {
             router.doubt(subscriber);
             List<Integer> ways = router.replicasOf(subscriber);
             if (!turnedDown) {
+                creditBytes = 1;
                 firstHop = ways.get((ways.indexOf(firstHop) + 1) % ways.size());
             }
             cursor = settled();
@@ -165,7 +172,7 @@ public final class Relay {
     private boolean mayAdvance() {
         return neighbour != null
                 ? cursor < outbox.last()
-                : cursor < outbox.committed() && !turnedDown && !broken && unacknowledgedBytes < CREDIT_BYTES;
+                : cursor < outbox.committed() && !turnedDown && !broken && unacknowledgedBytes < creditBytes;
     }
 
     /** Sends the batch after the cursor, less what the subscriber doesn't react to. */
@@ -195,6 +202,7 @@ public final class Relay {
             leader = router.leadership(subscriber);
             if (!leader.equals(target)) {
                 firstHop = leader.node();
+                creditBytes = CREDIT_BYTES;
             }
             target = leader;
             progressMillis = store.elapsedMillis();
