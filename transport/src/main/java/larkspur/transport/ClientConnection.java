@@ -8,7 +8,7 @@ interface ClientConnection {
     /** Whether earlier requests have left, so that another would not just lie in a buffer. */
     boolean isWritable();
 
-    boolean hasCalls();
+    int openCalls();
 
     /** From here on the call is in doubt until it is answered. */
     void start(Call call, HttpRequest request);

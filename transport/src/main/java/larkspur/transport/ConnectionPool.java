@@ -20,6 +20,7 @@ final class ConnectionPool {
 
     private final Http2Client client;
     private final Addresses addresses;
+    private final StreamCap cap;
     private final Set<PooledConnection> all = new HashSet<>();
     /** Those that take calls, now or once they have room. */
     private final Set<PooledConnection> serving = new HashSet<>();
@@ -42,11 +43,22 @@ final class ConnectionPool {
 
     ConnectionPool(Http2Client client, Addresses.Resolver resolver) {
         this.client = client;
+        this.cap = new StreamCap(client.second);
         this.addresses = new Addresses(client.loop, client.address, resolver, client.second, this::lookedUp);
     }
 
     int concurrency() {
-        return Math.clamp((long) lastStreams * client.limits.connections(), 1, Integer.MAX_VALUE);
+        return Math.clamp(
+                (long) Math.min(lastStreams, streamCap()) * client.limits.connections(), 1, Integer.MAX_VALUE);
+    }
+
+    int streamCap() {
+        return cap.at(client.loop.nanoTime());
+    }
+
+    /** The server has closed a connection on which calls were open. */
+    void lostCalls() {
+        cap.lost(() -> all.stream().mapToInt(PooledConnection::openCalls).sum(), client.loop.nanoTime());
     }
 
     /** Finds room for the calls that wait. */
@@ -169,7 +181,7 @@ final class ConnectionPool {
             client.loop.schedule(client.second, this::watch);
         }
         while (!pausing
-                && claimed + (long) opening * streamsPerConnection < client.waitingCount()
+                && claimed + (long) opening * Math.min(streamsPerConnection, streamCap()) < client.waitingCount()
                 && opening < MOST_OPENING
                 && all.size() < client.limits.connections()) {
             PooledConnection connection = new PooledConnection(client, this, addresses.next());

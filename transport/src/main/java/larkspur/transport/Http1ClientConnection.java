@@ -70,8 +70,8 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     @Override
-    public boolean hasCalls() {
-        return call != null;
+    public int openCalls() {
+        return call == null ? 0 : 1;
     }
 
     @Override

@@ -83,8 +83,8 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
     }
 
     @Override
-    public boolean hasCalls() {
-        return openCalls > 0;
+    public int openCalls() {
+        return openCalls;
     }
 
     @Override
@@ -169,7 +169,7 @@ final class Http2ClientConnection extends Http2Endpoint<Call> implements ClientC
         if (!channel.isOpen()) {
             return;
         }
-        boolean noCalls = !hasCalls();
+        boolean noCalls = openCalls == 0;
         if (noCalls && ++idleSeconds > CLOSE_AFTER_IDLE_SECONDS) {
             pooled.retire();
         } else if (unanswered || !noCalls) {

@@ -32,6 +32,7 @@ final class PooledConnection {
 
     private boolean ready;
     private boolean retired;
+    private boolean aborted;
     private boolean closed;
     private int requestsLeft;
     private int openingSeconds;
@@ -53,11 +54,15 @@ final class PooledConnection {
 
     /** How many calls it can start now. */
     int room() {
-        return takesCalls() && wire().isWritable() ? Math.min(requestsLeft, wire().freeStreams()) : 0;
+        return takesCalls() && wire().isWritable() ? Math.min(requestsLeft, freeStreams()) : 0;
     }
 
     boolean isCongested() {
-        return takesCalls() && !wire().isWritable() && wire().freeStreams() > 0;
+        return takesCalls() && !wire().isWritable() && freeStreams() > 0;
+    }
+
+    int openCalls() {
+        return wire == null ? 0 : wire.openCalls();
     }
 
     void requestFlush() {
@@ -124,6 +129,7 @@ final class PooledConnection {
 
     void abort(String cause) {
         closeCause = cause;
+        aborted = true;
         if (outflow != null) {
             outflow.abort();
         }
@@ -141,13 +147,17 @@ final class PooledConnection {
         });
     }
 
+    private int freeStreams() {
+        return Math.clamp(pool.streamCap() - openCalls(), 0, wire().freeStreams());
+    }
+
     private boolean takesCalls() {
         return ready && !retired;
     }
 
     /** Later, because the protocol may be in the middle of reading a frame. */
     private void closeIfDone() {
-        if (!closed && wire != null && !wire.hasCalls()) {
+        if (!closed && wire != null && wire.openCalls() == 0) {
             client.loop.execute(wire::closeIdle);
         }
     }
@@ -155,6 +165,9 @@ final class PooledConnection {
     private void connected(Channel channel) {
         outflow = new Outflow(client.loop, channel, () -> pool.fill(this));
         channel.closeFuture().addListener(_ -> {
+            if (ready && !aborted && openCalls() > 0) {
+                pool.lostCalls();
+            }
             closed = true;
             retired = true;
             // By then the cause is known.

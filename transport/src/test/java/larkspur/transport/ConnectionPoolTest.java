@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -101,6 +102,30 @@ class ConnectionPoolTest {
                 assertThat(hanging).isNotDone();
             }
         }
+    }
+
+    @Test
+    void keepsCallsApartForAServerThatDropsTheConnectionOverSomeOfThem() {
+        List<Exchange> held = new ArrayList<>();
+        HttpServer server = rig.serve(exchange -> {
+            held.add(exchange);
+            if (held.size() == 2) {
+                held.stream()
+                        .filter(each -> each.request().path().equals("/bad"))
+                        .forEach(Exchange::closeConnection);
+                held.forEach(Rig::echo);
+                held.clear();
+            }
+        });
+        HttpClient client = new Http2Client(rig.loop, Rig.url(server), Trust.SYSTEM, Duration.ofMinutes(10), 99);
+        List<Result> ofTheGood = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            var good = send(client);
+            rig.send(client, HttpRequest.get("/bad", Headers.NONE), Rig.PATIENCE)
+                    .join();
+            ofTheGood.add(good.join());
+        }
+        assertThat(ofTheGood).hasExactlyElementsOfTypes(HttpClient.InDoubt.class, HttpResponse.class);
     }
 
     @Test
