@@ -11,7 +11,10 @@ No order stuck, and `status` called the warehouse `ok`.
 
 **Test.** `UncheckedClockTest.aWarehouseThatFindsEveryHoldEndedIsBackedOffFromAndNamed`.
 
-**What a tester of that fix found.** The gate did not count such calls, so the console gave the all-clear while all 304 were blocked. They are now failures there too, and
+**What a tester of that fix found.** A call with no deadline, such as `authorize`, was still sent again at once for ever. It now backs off too (`ClosedKeysTest.aProviderThatBlocksEveryKeyIsBackedOffFrom`),
+but only from its 257th key if the cluster has ever had a restart of all nodes.
+
+The gate did not count blocked calls, so the console gave the all-clear while all 304 were blocked. They are now failures there too, and
 the operation is found down as in any outage (`aWarehouseThatBlocksEveryCallIsFoundDown`).
 
 The fix also blamed a healthy warehouse after a restore. Look-ups don't list closed keys, so a step sends those again, and each cost a round of back-off: 45 s of 429s before the restore

@@ -1,9 +1,11 @@
 package larkspur.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
@@ -12,6 +14,32 @@ import org.junit.jupiter.api.Test;
 
 /** A look-up doesn't list closed keys, so after a restore a step sends those again. */
 class ClosedKeysTest {
+    @Test
+    void aProviderThatBlocksEveryKeyIsBackedOffFrom() {
+        AtomicInteger calls = new AtomicInteger();
+        Plant blocking = new Plant() {
+            @Override
+            public HttpClient providerClient(HttpClient client, Loop loop) {
+                return (request, timeout, callback) -> {
+                    if (request.method().equals("POST") && request.path().equals("/v1/authorize")) {
+                        calls.incrementAndGet();
+                        byte[] body = "{\"result\":\"blocked\"}".getBytes(UTF_8);
+                        loop.execute(() -> callback.accept(HttpResponse.of(200, "application/json", body)));
+                    } else {
+                        client.send(request, timeout, callback);
+                    }
+                };
+            }
+        };
+        Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 2), blocking));
+        shop.awaitNodes();
+        SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        shop.idle(60);
+
+        assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+        assertThat(calls).hasValueLessThan(15);
+    }
+
     @Test
     void keysThatWereClosedSinceTheBackupAreNoFailureOfTheWarehouse() {
         AtomicBoolean limiting = new AtomicBoolean(true);

@@ -229,9 +229,16 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         leave(ownFault ? Result.UNUSED : result, () -> record(answer, lookedUp, ownFault));
     }
 
-    /** Whether the call named a deadline that has yet to pass, under a key that can't have been closed. */
     private boolean shouldHaveExecuted() {
-        return task.call.deadline() != 0 && !dispatcher.hasExpired(task) && task.forgottenKeys == 0;
+        return !dispatcher.hasExpired(task) && !mayHaveBeenClosed();
+    }
+
+    /** By a history that a restore has forgotten. With no deadline there is no other cause, so any call of such a store may be. */
+    private boolean mayHaveBeenClosed() {
+        return task.forgottenKeys > 0
+                || (task.call.deadline() == 0
+                        && store.header().incarnation() > 1
+                        && task.call.key().tries() <= MOST_FORGOTTEN_KEYS);
     }
 
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
@@ -240,14 +247,17 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Invalid(String error, boolean _) ->
                 conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
             case Provider.Blocked _ -> {
+                boolean closedBefore = mayHaveBeenClosed();
                 task.call = task.call.withNextKey();
-                if (lookedUp || task.call.deadline() == 0) {
+                if (lookedUp) {
                     dispatcher.putBack(task);
                 } else if (dispatcher.hasExpired(task)) {
                     postpone();
-                } else if (task.forgottenKeys > 0) {
-                    task.forgottenKeys--;
+                } else if (closedBefore) {
+                    task.forgottenKeys = Math.max(0, task.forgottenKeys - 1);
                     dispatcher.closed(task);
+                } else if (task.call.deadline() == 0) {
+                    fail("the provider blocked a key that had not been closed", false);
                 } else {
                     // By a clock of its own it may block each key at once, so this must back off and spend the budget.
                     fail("the provider blocked a call that was in time; check its clock", false);
