@@ -1,0 +1,17 @@
+# A move or a repair fills its new node
+
+**Found by** an independent model tester of the fixes to storage, as two leads. We reproduced both on real processes.
+
+**How it showed.** A node with 128 MiB joined three with 512 MiB and plenty of room. It took eight shards, was then short, and 63 of 100 orders got `storage_full`.
+And when one of four nodes with 92 of 256 MiB free was killed, its repair made all survivors short, and every order was refused.
+
+**Cause.** The directory gives a node no more once it *is* short, but a snapshot was fetched whenever it fitted beside the last sixteenth of the disk.
+
+**Fix.** A move fetches no store that would leave the node short, counting the room to merge it. It waits, and the node's log says why. The same joiner now stops at five of its eight, and all 100 orders are accepted.
+
+A repair still goes on until the node is short, and so still closed the shop in the second case. That is meant: a third copy of accepted orders comes before new ones. It now leaves twice the
+[margin at which open orders stall](bug-backlog-fills-a-short-disk.md).
+
+**Test.** `FullDiskTest.aJoinerTakesNoStoreThatWouldLeaveItShort`. The repair's margin has none.
+
+**Cost.** A move that waits is not called off, and holds up other moves from the same node until the disk is grown or the joiner drained. The smallest disk of a shard still fills first, as orders come.
