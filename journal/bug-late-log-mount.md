@@ -11,6 +11,10 @@ start gate, which works by holding back requests for votes. A sole voter sends n
 **Fix.** A node that has stores and a blank log refuses to start. So does a sole voter with an empty log, if the map says that its group has held data; if it learns that later, its gate stays shut.
 Neither writes a frame first, so the next start refuses too, and the log can be copied back.
 
-**Tests.** `DamagedCopiesTest.nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints` and `aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts`.
+**A second tester** passed that check with a log that lay under the mount point: one begun by a start without both mounts, or the original of a log that had been moved. 240 of 1,050 orders were lost.
+Each store's folder now names the replica's last epoch, which the log holds too. A start is refused if rows are ahead of an undamaged log that has an earlier epoch, or another and no entries.
+Refusing whenever rows are ahead would have been simpler, but a crash after a snapshot and a copy of a running node leave that too.
+
+**Tests.** `DamagedCopiesTest.nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints`, `norFromAnotherLogThatLayUnderTheMount` and `aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts`.
 
 **Cost.** A node that has really lost only its log no longer mends itself. The operator empties its folder, as for any lost disk.

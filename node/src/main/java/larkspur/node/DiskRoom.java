@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import larkspur.replication.Limits;
 
@@ -29,10 +30,16 @@ final class DiskRoom {
     private static final int LOGS_IN_A_DISK = 8;
     private static final int FEWEST_SEGMENTS = 8;
     private static final int MIB = 1 << 20;
+    private static final String STORES = "stores";
+    private static final String LOG = "log";
 
-    private record Space(long totalBytes, long freeBytes) {
+    record Space(long totalBytes, long freeBytes) {
         boolean isShort() {
             return freeBytes < Math.min(RESERVE_BYTES, totalBytes / 4);
+        }
+
+        Space less(long bytes) {
+            return new Space(totalBytes, freeBytes - bytes);
         }
 
         boolean canSpare(long bytes) {
@@ -42,10 +49,17 @@ final class DiskRoom {
 
     private final Path folder;
     private final long limitBytes;
+    private final Function<Path, Space> disks;
     private volatile long underLimitBytes = Long.MAX_VALUE;
     private volatile LongSupplier reservedForRows = () -> 0;
 
     DiskRoom(Path folder, OptionalLong stated) {
+        this(folder, stated, DiskRoom::diskAt);
+    }
+
+    /** @param disks measures the disk that a path is on */
+    DiskRoom(Path folder, OptionalLong stated, Function<Path, Space> disks) {
+        this.disks = disks;
         this.limitBytes = stated.orElse(Long.MAX_VALUE);
         this.folder = folder.toAbsolutePath();
         stated.ifPresent(limit -> {
@@ -73,8 +87,13 @@ final class DiskRoom {
 
     /** Whether it would be short with this much more beside the rows. */
     boolean isShortWith(long bytes) {
-        Space rows = ofRows();
-        return new Space(rows.totalBytes, rows.freeBytes - bytes).isShort() || ofLog().isShort();
+        return isShort(STORES, reservedForRows.getAsLong() + bytes) || isShort(LOG, 0);
+    }
+
+    /** A stated limit does not lower the real disk's reserve, or orders would be accepted while their work stalls. */
+    private boolean isShort(String part, long takenBytes) {
+        Space disk = disks.apply(folder.resolve(part));
+        return disk.less(takenBytes).isShort() || limited(disk).less(takenBytes).isShort();
     }
 
     boolean isFilling() {
@@ -86,10 +105,11 @@ final class DiskRoom {
         return ofLog().canSpare(bytes);
     }
 
-    /** A small disk or stated limit gets a smaller log. */
+    /** A small disk or stated limit gets a smaller log. So does a small disk for the rows, since their margin follows the log's size. */
     Limits limits() {
         Limits full = Limits.PRODUCTION;
-        long logBytes = Math.max(FEWEST_SEGMENTS * MIB, ofLog().totalBytes / LOGS_IN_A_DISK);
+        long logBytes =
+                Math.max(FEWEST_SEGMENTS * MIB, Math.min(ofLog().totalBytes, ofRows().totalBytes) / LOGS_IN_A_DISK);
         int segmentBytes = (int) Math.min(full.segmentBytes(), logBytes / FEWEST_SEGMENTS / MIB * MIB);
         return new Limits(
                 segmentBytes,
@@ -101,22 +121,24 @@ final class DiskRoom {
     }
 
     private Space ofRows() {
-        Space disk = spaceAt(folder.resolve("stores"));
-        return new Space(disk.totalBytes, disk.freeBytes - reservedForRows.getAsLong());
+        return limited(disks.apply(folder.resolve(STORES))).less(reservedForRows.getAsLong());
     }
 
     private Space ofLog() {
-        return spaceAt(folder.resolve("log"));
+        return limited(disks.apply(folder.resolve(LOG)));
+    }
+
+    private Space limited(Space disk) {
+        return new Space(Math.min(disk.totalBytes, limitBytes), Math.min(disk.freeBytes, underLimitBytes));
     }
 
     /** A folder that does not exist yet will be made on its parent's disk. */
-    private Space spaceAt(Path path) {
+    private static Space diskAt(Path path) {
         File place = path.toFile();
         while (!place.exists() && place.getParentFile() != null) {
             place = place.getParentFile();
         }
-        return new Space(
-                Math.min(place.getTotalSpace(), limitBytes), Math.min(place.getUsableSpace(), underLimitBytes));
+        return new Space(place.getTotalSpace(), place.getUsableSpace());
     }
 
     /** A snapshot's hard links count once, and files come and go meanwhile. */

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
+import larkspur.node.DiskRoom.Space;
+import larkspur.replication.Limits;
 import larkspur.storage.FileDisk;
 import larkspur.storage.SpareSegments;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,22 @@ class DiskRoomTest {
         DiskRoom room = new DiskRoom(folder, LIMIT);
         room.measure();
         assertThat(room.isShort()).isTrue();
+    }
+
+    /** Work stalls at a third of the log's size, which must not come before orders are refused. */
+    @Test
+    void aSmallDiskForTheRowsGetsASmallLogWhereverThatIs() {
+        Space small = new Space(256 * MIB, 256 * MIB);
+        Space large = new Space(100L << 30, 100L << 30);
+        Limits limits =
+                new DiskRoom(root, OptionalLong.empty(), path -> path.endsWith("stores") ? small : large).limits();
+        assertThat(limits.segmentBytes() * limits.keptSegments()).isEqualTo(32 * MIB);
+    }
+
+    @Test
+    void aStatedLimitDoesNotHideThatTheRealDiskIsShort() {
+        assertThat(new DiskRoom(root, LIMIT, _ -> new Space(100L << 30, 200 * MIB)).isShort())
+                .isTrue();
     }
 
     @Test

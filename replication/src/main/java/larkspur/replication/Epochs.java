@@ -24,7 +24,11 @@ final class Epochs {
     }
 
     long latest(int node) {
-        GroupLog record = recordOf(node);
+        return latest(log, group.name(), node);
+    }
+
+    static long latest(SharedLog log, String store, int node) {
+        GroupLog record = recordOf(log, store, node);
         return record.term() == 0 ? NONE : epoch(record.term(), record.votedFor());
     }
 
@@ -33,7 +37,7 @@ final class Epochs {
         if (epoch <= latest(node)) {
             return false;
         }
-        recordOf(node).vote(countOf(epoch), (int) epoch);
+        recordOf(log, group.name(), node).vote(countOf(epoch), (int) epoch);
         return true;
     }
 
@@ -44,8 +48,8 @@ final class Epochs {
         return next;
     }
 
-    private GroupLog recordOf(int node) {
-        return log.group(group.name() + "@" + node);
+    private static GroupLog recordOf(SharedLog log, String store, int node) {
+        return log.group(store + "@" + node);
     }
 
     private static long epoch(int count, int tieBreak) {

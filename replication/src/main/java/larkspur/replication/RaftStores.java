@@ -63,13 +63,14 @@ public final class RaftStores implements Stores {
                 machine.disk(), Host.worker(machine, "log"), limits.segmentBytes(), limits.keptSegments());
         host = new Host(machine, limits, log);
         unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
-        if (log.isBlank() && !unopened.isEmpty()) {
+        if (unopened.stream().anyMatch(store -> log.isBlank() || lacksItsLog(store))) {
             log.close();
             // Its rows would pass for all that it had. If its peers' logs are away too, the latest orders would be
             // lost.
-            throw new Corruption("The log is missing or empty, though stores/ is not. Nothing has been deleted."
-                    + " Mount the log's disk, or put its files back. If they are lost, use an empty folder once the peers are ready,"
-                    + " or a backup if no peer has a copy");
+            throw new Corruption(
+                    "The log is missing or empty, or is not the one that stores/ was written with. Nothing has been deleted."
+                            + " Mount the log's disk, or put its files back. If they are lost, use an empty folder once the peers are ready,"
+                            + " or a backup if no peer has a copy");
         }
         logDamage = log.damage();
         logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));
@@ -81,6 +82,22 @@ public final class RaftStores implements Stores {
         machine.network().listen(Network.Topic.REPLICATION, this::receive);
         machine.network().onUnreachable(node -> List.copyOf(replicas.values()).forEach(replica -> replica.doubt(node)));
         host.pulse.start(machine.loop(), this::onPulse);
+    }
+
+    /**
+     * Whether the log is one that lay under the mount point: begun anew, or left there when it was moved. The right one falls short of
+     * the rows only if it is damaged, a snapshot had just been installed, or the folder is a copy of a running node's.
+     */
+    private boolean lacksItsLog(String store) {
+        StoreFolder folder = new StoreFolder(host.machine.disk(), host.machine.engine(), store);
+        List<Long> noted = folder.epochs();
+        long logged = Epochs.latest(host.log, store, host.machine.node());
+        long lastIndex = host.log.group(store).lastIndex();
+        // A log that was begun anew may have counted more starts than the right one, but then has no entries.
+        return !noted.isEmpty()
+                && noted.stream().noneMatch(epoch -> epoch == logged || (epoch < logged && lastIndex > 0))
+                && host.log.damage().isEmpty()
+                && lastIndex < folder.lastCheckpoint().index();
     }
 
     @Override

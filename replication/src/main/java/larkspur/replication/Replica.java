@@ -47,6 +47,7 @@ final class Replica {
     private Rows rows;
     private Checkpointer checkpointer;
     private long lineage;
+    private long notedEpoch = Epochs.NONE;
     private long leadersCommitIndex;
     private long indexASecondAgo;
     private boolean readyASecondAgo;
@@ -279,6 +280,7 @@ final class Replica {
     }
 
     void onPulse() {
+        noteEpoch();
         if (host.pulse.isHeartbeat()) {
             gate.ask();
             tryOpenGate();
@@ -303,6 +305,16 @@ final class Replica {
         }
         followRole();
         advance();
+    }
+
+    /** Ties the rows to this log, so that a start on another can be refused. */
+    private void noteEpoch() {
+        long epoch = gate.epoch();
+        if (notedEpoch != epoch) {
+            notedEpoch = epoch;
+            host.log.sync();
+            host.rowsWorker.run(() -> folder.noteEpoch(epoch), () -> {});
+        }
     }
 
     /** Must follow every call that can change Raft's role, before anybody else runs. */
@@ -412,6 +424,7 @@ final class Replica {
      * crash with a sound disk.
      */
     void install(int sourceTerm, Runnable done) {
+        noteEpoch();
         suspend();
         // Otherwise it could tell a deposed leader that it holds entries which that leader never saw committed.
         if (sourceTerm > log.term()) {

@@ -243,6 +243,10 @@ final class StartGate {
         return true;
     }
 
+    long epoch() {
+        return epoch;
+    }
+
     boolean isOpen() {
         return open;
     }

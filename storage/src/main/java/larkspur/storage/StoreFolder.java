@@ -1,5 +1,6 @@
 package larkspur.storage;
 
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
@@ -13,6 +14,7 @@ public final class StoreFolder {
     private static final String ROWS = "rows";
     private static final String COMPLETE = "complete";
     private static final String DAMAGED = "damaged";
+    private static final String EPOCH = "epoch-";
     private static final String INCOMING = "incoming";
     private static final String OUTGOING = "outgoing";
 
@@ -71,13 +73,13 @@ public final class StoreFolder {
     public Rows giveUp(Corruption damage) {
         LOG.error("{}. This replica serves nothing until a peer has sent it sound rows", damage.getMessage());
         markDamaged();
-        return Rows.lost(engine.lastCheckpoint(path(ROWS)));
+        return Rows.lost(lastCheckpoint());
     }
 
     /** Deletes the rows, which must be closed, to make room for a snapshot. Their manifest stays, and says how far they had got. */
     public Rows drop() {
         markDamaged();
-        Position checkpoint = engine.lastCheckpoint(path(ROWS));
+        Position checkpoint = lastCheckpoint();
         filesOfRows().forEach(disk::delete);
         return Rows.lost(checkpoint);
     }
@@ -88,6 +90,32 @@ public final class StoreFolder {
         disk.rename(path(INCOMING), path(COMPLETE));
         replaceRows();
         return reopen();
+    }
+
+    /** Notes an epoch that the log durably holds. The name says it all, so that it takes no room and can't be torn. */
+    public void noteEpoch(long epoch) {
+        List<Long> earlier = epochs();
+        try {
+            disk.open(path(EPOCH + HexFormat.of().toHexDigits(epoch))).close();
+        } catch (DiskFull _) {
+            return;
+        }
+        earlier.stream()
+                .filter(other -> other != epoch)
+                .forEach(other -> disk.delete(path(EPOCH + HexFormat.of().toHexDigits(other))));
+    }
+
+    /** Those noted. A crash, or a backup that was copied over the folder, leaves more than one, and earlier releases none. */
+    public List<Long> epochs() {
+        return disk.list(root).stream()
+                .filter(name -> name.matches(EPOCH + "\\p{XDigit}{16}"))
+                .map(name -> HexFormat.fromHexDigitsToLong(name.substring(EPOCH.length())))
+                .toList();
+    }
+
+    /** How far the rows, which need not be open or sound, had got. */
+    public Position lastCheckpoint() {
+        return engine.lastCheckpoint(path(ROWS));
     }
 
     public boolean isMarkedDamaged() {

@@ -219,6 +219,46 @@ class DamagedCopiesTest {
         office.checkEveryReplica();
     }
 
+    /** The log under the mount point was begun by starts without any mount, or left there when the log was moved. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norFromAnotherLogThatLayUnderTheMount(boolean begunAnew) {
+        List<SimulatedDisk> hidden = backUpAll();
+        restartAll();
+        office.run(10);
+        office.nodes.forEach(office.cluster::kill);
+        List<SimulatedDisk> mounted = backUpAll();
+        if (begunAnew) {
+            office.started = true;
+            office.nodes.forEach(node -> office.cluster.disk(node).wipe());
+            for (int start = 0; start < 4; start++) {
+                restartAll();
+                office.run(1);
+            }
+            office.nodes.forEach(office.cluster::kill);
+            hidden = backUpAll();
+        }
+        for (int node : office.nodes) {
+            SimulatedDisk disk = office.cluster.disk(node);
+            disk.restore(mounted.get(node));
+            disk.delete("log");
+            hidden.get(node).delete("stores");
+            disk.overlay(hidden.get(node));
+            for (int start = 0; start < 3; start++) {
+                assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("is not the one");
+            }
+            disk.restore(mounted.get(node));
+        }
+        office.nodes.forEach(office.cluster::start);
+        office.checkEveryReplica();
+    }
+
+    private List<SimulatedDisk> backUpAll() {
+        return office.nodes.stream()
+                .map(node -> office.cluster.disk(node).backUp())
+                .toList();
+    }
+
     @Test
     void aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts() {
         Office lone = running(1);

@@ -160,7 +160,9 @@ class LostDiskTest {
         assertThat(office.awaitReady(C)).isGreaterThan(Duration.ofSeconds(10));
         office.checkEveryReplica();
         office.run(15);
-        assertThat(office.cluster.disk(A).list("stores/test-0")).containsExactly("rows");
+        assertThat(office.cluster.disk(A).list("stores/test-0"))
+                .filteredOn(name -> !name.startsWith("epoch-"))
+                .containsExactly("rows");
         assertThat(office.cluster.disk(A).list("log")).hasSizeLessThan(16);
     }
 
