@@ -11,7 +11,8 @@
  * later time and any number of times. Pre-votes only hold elections back, and snapshots only replace committed prefixes,
  * so both are left out. At most one disk is lost at a time: until its node has reached its floor.
  *
- * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed.
+ * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DONE_PEER adds the least that a restart
+ * beside a dead peer would need: one answer is enough if that peer leads, has never restarted, and has this node's very term and log.
  */
 #ifndef TERMS
 #define TERMS 2
@@ -56,6 +57,10 @@ hidden byte reply, j, n;
 /* History, which no node can read. */
 byte committed, committedIn[LEN + 1], leaderLog[TERMS + 1], restarts, lostDisk;
 bool hadLeader[TERMS + 1];
+#ifdef ONE_PEER
+bool restarted[N];
+#define agrees(x) (role[x] == LEADER && !restarted[x] && term[x] == term[_pid] && logs[x] == logs[_pid])
+#endif
 
 inline clearLate() { late.kind = 0; late.from = 0; late.to = 0; late.inTerm = 0; late.body = 0 }
 
@@ -138,6 +143,9 @@ inline send(messageKind, peer, messageBody) {
 
 inline restart() {
   restarts++;
+#ifdef ONE_PEER
+  restarted[_pid] = true;
+#endif
   role[_pid] = FOLLOWER; answered[_pid] = 0; highestTerm[_pid] = 0; heard[2 * _pid] = 0; heard[2 * _pid + 1] = 0;
 #ifndef NO_GATE
   open[_pid] = false; pastFloor[_pid] = false;
@@ -210,6 +218,10 @@ active [N] proctype node() {
        term[_pid] = max(term[_pid], highestTerm[_pid]); votedFor[_pid] = _pid;
 #endif
        open[_pid] = true; answered[_pid] = 0; highestTerm[_pid] = 0; latchFloor(_pid) }
+#ifdef ONE_PEER
+  :: atomic { !open[_pid] && agrees(other(_pid, 1)) -> ask(1); answered[_pid] = 3 }
+  :: atomic { !open[_pid] && agrees(other(_pid, 2)) -> ask(2); answered[_pid] = 3 }
+#endif
 #ifndef NO_ASKING_AGAIN
   :: atomic { heardTooMuch(_pid, 1) -> heard[2 * _pid] = position(logs[other(_pid, 1)]); latchFloor(_pid) }
   :: atomic { heardTooMuch(_pid, 2) -> heard[2 * _pid + 1] = position(logs[other(_pid, 2)]); latchFloor(_pid) }
