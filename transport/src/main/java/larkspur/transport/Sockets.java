@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
 final class Sockets {
     private static final Logger LOG = LoggerFactory.getLogger(Sockets.class);
     private static final int ACCEPT_BACKLOG = 4096;
+    /** A busy loop has ten turns a second. At Netty's own 16, a caller behind a full backlog would wait for 25 s. */
+    private static final int ACCEPTS_IN_A_TURN = 128;
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(1);
     private static final int LEAST_READ_BYTES = 16 << 10;
     private static final int MOST_BYTES_IN_A_TURN = 1 << 20;
@@ -40,6 +44,9 @@ final class Sockets {
         return new ServerBootstrap()
                 .group(loop.thread())
                 .channelFactory((ChannelFactory<NioServerSocketChannel>) () -> new NioServerSocketChannel(socket))
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_IN_A_TURN))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
                 .childHandler(onRegistered(accepted))
                 .register()
