@@ -9,6 +9,18 @@
 | Every scrape of `/metrics`, which needs no key, built its own text | Scrapes that come together share one | `BudgetTest` |
 | A head was counted only once it was whole. In HTTP/1.1, 16 KiB of tiny fields are thousands of objects | Both protocols count what they have not decoded, and each field as 128 bytes | `PartialHeadTest` |
 
-**Still open: `mixed` in bench/stress.** It was not run, since the machine was shared and its times would have meant nothing. The cause that the earlier runs point to can be shown without a clock:
-a node that is short of CPU turns away a shopper's sixth try as readily as a newcomer's first, so some get no decision. `CrowdTest` shows that, and is expected to fail.
-Favouring repeated tries needs a node to remember whom it turned away, at the rate at which it does so, or to believe the caller. I built neither.
+## `mixed` in bench/stress: still fails
+
+It ran three times with seed 1 and its limits unchanged, on 8 cores of a 32-core machine that others kept at a load of 35 to 72. No node died, and `verify` passed each time.
+
+| Run | Bystanders' orders with no decision | Their slowest request | Longest time with no new connection served | The crowd's, of 300,000 |
+|---|---|---|---|---|
+| 1 | 661 of 100,510 | 10.9 s | 6.4 s | 57,994 |
+| 2 | 2,625 of 106,353 | 12.4 s | 9.8 s | 157,404 |
+| 3, with the fix below | 3,027 of 109,036 | 11.1 s | 5.9 s | 137,855 |
+
+**One fault was not the machine's.** A new connection timed out just after the floods had opened thousands. A node accepted 16 in each turn of its loop, and a busy loop has few turns. It now accepts 128
+(`SocketsTest`), and none timed out in the third run. A flood of connections can so take more of a turn.
+
+**The rest is want of CPU.** A node turns away a shopper's sixth try as readily as a newcomer's first, which `CrowdTest` shows and is expected to fail. Favouring repeated tries was not built, and would not pass
+this scenario: the crowd repeats its tries too, nothing tells its orders from a bystander's, and the nodes could take only half to four fifths of them.
