@@ -79,6 +79,11 @@ public final class Message {
         return envelope != null && envelope.getIncarnation() != 0;
     }
 
+    /** For how long its subscriber has been deferring it, at this reading of the store's elapsed time. */
+    public long deferredMillis(long elapsedMillis) {
+        return envelope != null && envelope.hasDeferredAt() ? Math.max(0, elapsedMillis - envelope.getDeferredAt()) : 0;
+    }
+
     /** Null if it came in an envelope. */
     public @Nullable Payload payload() {
         return payload;
@@ -88,7 +93,7 @@ public final class Message {
     public Envelope setAsideIn(int incarnation) {
         return envelope().toBuilder()
                 .setIncarnation(incarnation)
-                .clearDeferrals()
+                .clearDeferredAt()
                 .build();
     }
 

@@ -57,7 +57,7 @@ public interface Transaction extends Rows {
     /** Hands an event to this service again, in a transaction of its own that commits with this one. */
     void redeliver(Envelope event);
 
-    /** Sets the event that is being handled aside, to be handled again within a second. That does not count as a failure. */
+    /** Sets the event that is being handled aside, to be handled again within a second, or later if it has waited long. That does not count as a failure. */
     void defer(Message event);
 
     /** Keeps the event that is being handled for an operator's replay. */

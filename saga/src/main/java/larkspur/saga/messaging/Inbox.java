@@ -35,6 +35,10 @@ public final class Inbox {
     private static final int TRIES = 3;
     private static final int FIRST_WAIT_MILLIS = 1000;
     private static final int MOST_DOUBLINGS = 5;
+
+    /** Each deferral writes the event anew, and a whole backlog may be deferred. So it waits a share of what it has waited already. */
+    private static final int WAITED_PER_DEFERRAL = 3;
+
     private static final int RETRIES_AT_A_TIME = 200;
     private static final int RETRY_BYTES_AT_A_TIME = 256 << 10;
 
@@ -135,13 +139,15 @@ public final class Inbox {
 
     /** The service has acted on the event's age, and is not told of it again. */
     public void defer(Message event) {
+        long now = store.elapsedMillis();
+        long waited = event.deferredMillis(now);
         retryLater(
                 event.setAsideIn(store.header().incarnation()).toBuilder()
                         .clearOld()
-                        .setDeferrals(event.envelope().getDeferrals() + 1)
+                        .setDeferredAt(now - waited)
                         .build(),
                 0,
-                FIRST_WAIT_MILLIS);
+                Math.clamp(waited / WAITED_PER_DEFERRAL, FIRST_WAIT_MILLIS, FIRST_WAIT_MILLIS << MOST_DOUBLINGS));
     }
 
     /** Marks an event that was stored before a cold start. */

@@ -1,6 +1,5 @@
 package larkspur.intake.orders;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -41,11 +40,6 @@ public final class Reconciler {
 
     /** Long enough for a partial look-up to be answered too. */
     private static final long SWEEP_PATIENCE_MILLIS = 3000;
-
-    /** An event is deferred for between half a second and a second. */
-    private static final Duration MEAN_DEFERRAL = Duration.ofMillis(750);
-
-    private static final long MOST_DEFERRALS = Caller.LOOK_UP_PATIENCE.dividedBy(MEAN_DEFERRAL);
 
     private Reconciler() {}
 
@@ -96,7 +90,7 @@ public final class Reconciler {
         if (!state.isMoving() || state.isRenewing()) {
             return false;
         }
-        if (doubtsCharge(order) && news.envelope().getDeferrals() < MOST_DEFERRALS) {
+        if (doubtsCharge(order) && mayWait(order, news)) {
             check(order);
             order.tx().defer(news);
             return true;
@@ -276,7 +270,7 @@ public final class Reconciler {
      * @param step the one whose news it is
      */
     static void awaitLookUp(StoredOrder order, Message news, Step step) {
-        if (news.envelope().getDeferrals() >= MOST_DEFERRALS) {
+        if (!mayWait(order, news)) {
             Progress.parkNews(
                     order,
                     news,
@@ -293,6 +287,10 @@ public final class Reconciler {
             order.tx().lookUp(order.subject(), order.state().version);
         }
         order.tx().defer(news);
+    }
+
+    private static boolean mayWait(StoredOrder order, Message news) {
+        return news.deferredMillis(order.tx().elapsedMillis()) < Caller.LOOK_UP_PATIENCE.toMillis();
     }
 
     static boolean isBehind(StoredOrder order) {
