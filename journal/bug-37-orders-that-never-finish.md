@@ -13,7 +13,8 @@ the time with 12 decimals and the two unusable look-ups have their own entry.
 
 **Cost.** A replay into a provider that hangs can take up to eight time-outs longer to get stuck.
 
-**What is left.** A row so damaged that it names no order is logged and passed over, and its order stays pending. Rows have checksums, so only a bug could write one.
+**A row that is all nonsense** named no order, so it was passed over and its order stayed pending. A queued call's key now ends with its order's, which costs about 20 bytes a row. Only a row that an earlier release queued can still be nameless.
+Rows have checksums, so only a bug could write one.
 
 ## Still open: one service restored alone
 

@@ -24,7 +24,6 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two orders wait for payment, and the row of the first one's call is spoilt. */
 class UnreadableTaskTest {
@@ -61,11 +60,10 @@ class UnreadableTaskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a dead letter needs the order's name", withExceptions = AssertionError.class)
     void norDoesItLeaveItsOwnOrderPending() {
         restartWith(_ -> NONSENSE);
 
-        assertThat(statuses()).doesNotContain(Status.PENDING);
+        assertThat(statuses()).containsExactlyInAnyOrder(Status.STUCK, Status.REJECTED);
     }
 
     private void restartWith(UnaryOperator<ByteString> spoil) {

@@ -1,5 +1,6 @@
 package larkspur.saga.calls;
 
+import com.google.protobuf.ByteString;
 import larkspur.rules.Call;
 import larkspur.rules.RecordReader;
 import larkspur.rules.RecordWriter;
@@ -37,6 +38,9 @@ final class Task extends Slot.Pin {
     Call call;
 
     Place place;
+
+    /** While it waits. */
+    ByteString rowKey = ByteString.EMPTY;
 
     /** That of the queue in which it waits, or last waited. Null for a first attempt, whose lane follows from its call. */
     Gate.@Nullable Lane retryLane;

@@ -65,7 +65,9 @@ final class TaskQueue {
     }
 
     void add(Task task) {
-        TASKS.insert(store.rows(), keyOf(task.place), task.toRow());
+        // With its subject in its key, a row that can't be read still names its order.
+        task.rowKey = keyOf(task.place).concat(task.subject.key());
+        TASKS.insert(store.rows(), task.rowKey, task.toRow());
         if (unread == null || task.place.compareTo(unread) < 0) {
             remember(task);
             while (head.size() > MOST_IN_MEMORY || (isHeadLarge() && head.size() > 1)) {
@@ -76,7 +78,7 @@ final class TaskQueue {
     }
 
     void remove(Task task) {
-        TASKS.delete(store.rows(), keyOf(task.place));
+        TASKS.delete(store.rows(), task.rowKey);
         forget(task.place);
     }
 
@@ -133,20 +135,19 @@ final class TaskQueue {
                 unread = place;
                 return false;
             }
-            if (row.getCall().getSubject().isEmpty()) {
+            // Releases before 0.3.0 named it only in the row.
+            ByteString named = key.substring(prefix.size() + 2 * Long.BYTES);
+            ByteString subject = named.isEmpty() ? row.getCall().getSubject() : named;
+            if (subject.isEmpty()) {
                 LOG.error(
                         "{} passes over a queued {} whose row can't be read, and names no order",
                         store.id(),
                         operation.word());
                 return true;
             }
-            Task task = Task.load(
-                    store.number(),
-                    format,
-                    operation,
-                    store.slots().of(row.getCall().getSubject()),
-                    place,
-                    row);
+            Task task =
+                    Task.load(store.number(), format, operation, store.slots().of(subject), place, row);
+            task.rowKey = key;
             task.retryLane = lane.isFirstAttempt() ? null : lane;
             remember(task);
             return true;
