@@ -162,3 +162,8 @@ Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` rea
 
 `StrangersTest.aNewConnectionRestsBeforeItHasTakenMuch` counted every request that was handled while no connection rested, which a server that handles none during a rest can't keep low.
 It now counts those before the first rest. The flood and the limit of 100 are the same. Nobody else has read the change.
+
+## A restart may settle the letter of a charged order
+
+Seed 601948 failed "A restart changed the dead letters". Intake had parked the news of a confirmed order's capture. After the restart its look-up showed that capture, the order read `charged`, and the letter went. No call was made
+and nothing was stuck. The check is there so that no restart moves a stuck order, and now leaves out orders whose capture is in the ledger. A restart that caused a capture still fails it, since that order was listed before.

@@ -3,6 +3,8 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
@@ -81,10 +83,16 @@ final class Closing {
         }
     }
 
+    /** But for those that have been charged. Such a letter is for news of the capture, which the look-up brings too. */
     private List<String> parkedOrders() {
+        Set<String> charged = world.providers.calls().stream()
+                .filter(call -> call.getResult().equals("captured"))
+                .map(Call::getOrder)
+                .collect(Collectors.toSet());
         return operate("GET", Operators.DEAD_LETTERS, "")
                 .get("dead_letters")
                 .valueStream()
+                .filter(letter -> !charged.contains(letter.get("order").asString()))
                 .map(letter -> letter.get("order").asString() + " "
                         + letter.get("reason").asString())
                 .toList();
