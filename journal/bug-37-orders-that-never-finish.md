@@ -16,12 +16,21 @@ the time with 12 decimals and the two unusable look-ups have their own entry.
 **A row that is all nonsense** named no order, so it was passed over and its order stayed pending. A queued call's key now ends with its order's, which costs about 20 bytes a row. Only a row that an earlier release queued can still be nameless.
 Rows have checksums, so only a bug could write one.
 
-## Still open: one service restored alone
+## One service restored alone
 
-With `--service-nodes`, all three replicas of one service go back in time. Its streams stop, and later orders stay pending. `BeyondARestoreTest` shows it, and is expected to fail. I worked three designs through on paper and wrote none of them.
+With `--service-nodes`, all three replicas of one service go back in time. Its streams stop, and later orders stayed pending. I worked three designs for carrying on through on paper, and wrote none of them.
 
 | Design | Why not |
 |---|---|
 | Let the sender's numbers jump at a cold start, so that its new events pass the subscriber's mark | The restored service's inbox is still stopped. If it is intake, its new orders would then be booked and never confirmed, which is worse than today |
 | Also let the inbox step over the gap | New orders would finish, and the tester's script would pass. But the orders in the gap would hang unseen, and one whose payment row is an old `PARKED` would ship with no capture. A loud stop becomes a silent loss |
-| Also have intake go through its unfinished orders and tell the restored step which phase each is in | This is the one to build. It must wait for the step's own stale call, must not overtake a real replay, and has no payment token for orders that payment forgot. A gap is also missed today if the sender's leader has changed since, because a new leader names 0 as the predecessor |
+| Also have intake go through its unfinished orders and tell the restored step which phase each is in | It must wait for the step's own stale call, must not overtake a real replay, and has no payment token for orders that payment forgot. |
+
+None of them helps if the restored service is intake, whose lost orders the steps would go on to book. So the shard refuses by name instead. A sender stores each subscriber's acknowledged mark, since a new leader named 0 as the
+predecessor and so missed the gap. An idle stream between groups is probed once a second. The restored store then learns of its loss, stores that, and says so in its receipts. Intake answers new orders with 503, and `status` and the console give the cause.
+
+**Test.** `BeyondARestoreTest.newOrdersAreRefusedWhileOneServiceAloneIsRestored`, for each service.
+
+**Cost.** With `--service-nodes`, a probe and a receipt a second on each idle stream between groups. Three more stored or sent fields, and one in `/v1/cluster`.
+
+**Still open.** Orders that were open, or were accepted before the restored service had a leader again, stay pending until every node is restored (`openOrdersFinishAfterOneServiceAloneIsRestored` is expected to fail). No metric or alert names the cause.

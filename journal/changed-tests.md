@@ -167,3 +167,8 @@ It now counts those before the first rest. The flood and the limit of 100 are th
 
 Seed 601948 failed "A restart changed the dead letters". Intake had parked the news of a confirmed order's capture. After the restart its look-up showed that capture, the order read `charged`, and the letter went. No call was made
 and nothing was stuck. The check is there so that no restart moves a stuck order, and now leaves out orders whose capture is in the ledger. A restart that caused a capture still fails it, since that order was listed before.
+
+## A restored service is noticed before its next event
+
+Two tests in `SagaTest` listened for the error only while they sent new events. A probe now causes it sooner, so they listen from before the restore, and still require exactly one. `BeyondARestoreTest` expected a new order to finish, and to fail at that. It now
+requires the refusal, and expects an open order's case to fail.

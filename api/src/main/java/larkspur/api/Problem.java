@@ -105,6 +105,9 @@ final class Problem extends RuntimeException {
                         409,
                         "turned_down",
                         "A provider has turned the order down, and a restore may have forgotten that it was rejected. Replay it to end it.");
+            case RESTORED_ALONE ->
+                unavailable(
+                        "One service of its shard was restored from a backup without the others, so no new order could finish.");
             case NOT_RECONCILED ->
                 unavailable(
                         "All nodes of its shard have restarted, so the order is being checked with the providers. Ask again later.");

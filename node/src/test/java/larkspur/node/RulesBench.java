@@ -397,6 +397,11 @@ final class RulesBench {
         public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
 
         @Override
+        public boolean hasLostEvents(String service) {
+            return false;
+        }
+
+        @Override
         public long providerMillis(Subject subject) {
             return wallMillis;
         }

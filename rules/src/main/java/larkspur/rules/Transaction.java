@@ -48,6 +48,9 @@ public interface Transaction extends Rows {
      */
     int incarnation();
 
+    /** Whether this service, or one of its subscribers, is known to have been restored by itself in this shard. Its streams have then stopped. */
+    boolean hasLostEvents(String service);
+
     /** The subject's parked events, oldest first. */
     List<Envelope> parked(ByteString subject);
 

@@ -114,6 +114,11 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     }
 
     @Override
+    public boolean hasLostEvents(String service) {
+        return outbox.hasLostEvents(service);
+    }
+
+    @Override
     public void check(Call call) {
         dispatcher().check(call);
     }

@@ -339,9 +339,11 @@ class SagaTest {
     @Test
     void aSenderWhoseReplicasWereAllRestoredKeepsItsNewEventsAndSaysWhy() {
         start(1);
-        emitThenRestore(SOURCE_NODES);
 
-        List<String> errors = errorsOf(Relay.class, () -> emitFor(100));
+        List<String> errors = errorsOf(Relay.class, () -> {
+            emitThenRestore(SOURCE_NODES);
+            emitFor(100);
+        });
 
         assertThat(errors).singleElement().asString().contains("has taken events that", "restore from a backup");
         assertThat(ask(sink, "taken")).isEqualTo(25);
@@ -357,9 +359,11 @@ class SagaTest {
     @Test
     void aSubscriberWhoseReplicasWereAllRestoredTakesNothingPastTheGapAndSaysWhy() {
         start(1);
-        emitThenRestore(SINK_NODES);
 
-        List<String> errors = errorsOf(Inbox.class, () -> emitFor(100));
+        List<String> errors = errorsOf(Inbox.class, () -> {
+            emitThenRestore(SINK_NODES);
+            emitFor(100);
+        });
 
         assertThat(errors).singleElement().asString().contains("lacks events from source", "restore from a backup");
         assertThat(ask(sink, "taken")).isEqualTo(5);

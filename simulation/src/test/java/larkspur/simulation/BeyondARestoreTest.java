@@ -8,15 +8,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a restore still costs. */
 class BeyondARestoreTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
+    private static final List<Integer> OTHERS = List.of(0, 1, 2);
+    private static final List<Integer> ALONE = List.of(3, 4, 5);
 
     @Test
     @ExpectedToFail(value = "no backup holds the order or its key", withExceptions = AssertionError.class)
@@ -84,12 +90,56 @@ class BeyondARestoreTest {
         assertThat(answer.getOrdersList()).extracting(SeenOrder::getCharge).containsExactly("uncharged");
     }
 
+    /** The others' leaders change too, and so know only what they have stored. */
+    @ParameterizedTest
+    @ValueSource(strings = {"intake", "payment", "stock", "shipping"})
+    void newOrdersAreRefusedWhileOneServiceAloneIsRestored(String service) {
+        Shop.run(apart(service), Plant.NONE, shop -> {
+            Backups.Copy old = shop.world.backups.take();
+            shop.place(3);
+            shop.idle(5);
+            Backups.Copy newer = shop.world.backups.take();
+            for (int node : OTHERS) {
+                shop.world.fleet.cluster().kill(node);
+                shop.world.fleet.startIfDead(node);
+                shop.awaitNodes();
+            }
+            restoreAlone(shop, old);
+
+            Exchange answer = shop.world.insist(
+                    "a shopper",
+                    then -> shop.world.clients.shop(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER), then));
+            assertThat(answer.getProblem()).isEqualTo("unavailable");
+            assertThat(shop.backlog("shards_restored_alone")).isEqualTo(1);
+
+            restore(shop, newer);
+            List<Exchange> later = shop.place(1);
+            shop.idle(5);
+            assertThat(shop.read(later).getFirst().getStatus()).isEqualTo("confirmed");
+        });
+    }
+
     @Test
     @ExpectedToFail(value = "the streams to and from that service stop", withExceptions = AssertionError.class)
-    void ordersFinishAfterOneServiceAloneIsRestored() {
-        List<Integer> others = List.of(0, 1, 2);
-        List<Integer> payment = List.of(3, 4, 5);
-        Plan apart = Plan.scripted(
+    void openOrdersFinishAfterOneServiceAloneIsRestored() {
+        String status = outcome(apart("payment"), shop -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse authorize");
+            List<Exchange> open = shop.place(1);
+            shop.idle(1);
+            restoreAlone(shop, copy);
+            shop.heal();
+            shop.idle(60);
+            return shop.read(open).getFirst().getStatus();
+        });
+
+        assertThat(status).isIn("confirmed", "stuck");
+    }
+
+    private static Plan apart(String service) {
+        Map<String, List<Integer>> nodes = Stream.of("intake", "payment", "stock", "shipping")
+                .collect(Collectors.toMap(each -> each, each -> each.equals(service) ? ALONE : OTHERS));
+        return Plan.scripted(
                         List.of("", "", "", "", "", ""),
                         1,
                         1000,
@@ -97,23 +147,16 @@ class BeyondARestoreTest {
                         Duration.ofSeconds(1),
                         SimulatedCluster.SMALL,
                         9)
-                .with(Map.of("intake", others, "stock", others, "shipping", others, "payment", payment), List.of());
-        String status = outcome(apart, shop -> {
-            Backups.Copy copy = shop.world.backups.take();
-            shop.place(3);
-            shop.idle(5);
-            payment.forEach(shop.world.fleet.cluster()::kill);
-            payment.forEach(node ->
-                    shop.world.fleet.cluster().disk(node).restore(copy.disks().get(node)));
-            shop.world.fleet.leaders().forgetTerms();
-            payment.forEach(shop.world.fleet::startIfDead);
-            shop.awaitNodes();
-            List<Exchange> later = shop.place(1);
-            shop.idle(60);
-            return shop.read(later).getFirst().getStatus();
-        });
+                .with(nodes, List.of());
+    }
 
-        assertThat(status).isIn("confirmed", "stuck");
+    private static void restoreAlone(Shop shop, Backups.Copy copy) {
+        ALONE.forEach(shop.world.fleet.cluster()::kill);
+        ALONE.forEach(node ->
+                shop.world.fleet.cluster().disk(node).restore(copy.disks().get(node)));
+        shop.world.fleet.leaders().forgetTerms();
+        ALONE.forEach(shop.world.fleet::startIfDead);
+        shop.awaitNodes();
     }
 
     private static SeenOrder stuckAtPayment(Shop shop) {

@@ -60,8 +60,17 @@ public final class Inbox {
             // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
             turnDown(router, fromNode, store.id(), delivery);
             if (delivery.getPredecessorAcknowledged()) {
-                store.whenConfirmed(() -> reportLoss(delivery.getSender()));
+                store.whenConfirmed(() -> {
+                    reportLoss(delivery.getSender());
+                    answer(fromNode, delivery, receiptOf(store.id(), delivery));
+                });
             }
+            return;
+        }
+        if (!delivery.hasBatch()) {
+            long mark = markOf(delivery.getSenderNumber());
+            store.whenConfirmed(() ->
+                    answer(fromNode, delivery, receiptOf(store.id(), delivery).setMark(mark)));
             return;
         }
         Batch batch = delivery.getBatch();
@@ -69,10 +78,17 @@ public final class Inbox {
                 delivery.getSenderNumber(),
                 batch.getSequence(),
                 batch.getEventsList().stream().map(this::open).toList());
-        SagaMessage.Builder answer = SagaMessage.newBuilder()
-                .setReceipt(receiptOf(store.id(), delivery).setMark(mark));
+        store.whenCommitted(
+                () -> answer(fromNode, delivery, receiptOf(store.id(), delivery).setMark(mark)));
+    }
+
+    private void answer(int node, Delivery delivery, Receipt.Builder receipt) {
         StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
-        store.whenCommitted(() -> router.send(fromNode, origin, answer));
+        router.send(
+                node,
+                origin,
+                SagaMessage.newBuilder()
+                        .setReceipt(receipt.setLostEvents(store.header().hasLostEvents())));
     }
 
     /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */
@@ -106,6 +122,7 @@ public final class Inbox {
                     sender);
         }
         lossReported = true;
+        store.header().noteInboxBehind();
     }
 
     long markOf(int sender) {

@@ -115,6 +115,16 @@ public final class Outbox {
         }
     }
 
+    /** See {@link larkspur.rules.Transaction#hasLostEvents}. */
+    public boolean hasLostEvents(String service) {
+        for (Relay relay : relays) {
+            if (relay.hasSubscriberLostEvents() && relay.subscriber().service().equals(service)) {
+                return true;
+            }
+        }
+        return header.hasLostEvents() && store.id().service().equals(service);
+    }
+
     public void upkeep() {
         header.noteServices(roster.update(store.id().shard(), header.services()));
         relays.forEach(Relay::upkeep);

@@ -27,6 +27,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The link between two leaders can fail while both groups are sound, and neither then has a reason to step down. So after each
  * silence the stream takes the next way: through one of the subscriber's followers, or directly again.
+ *
+ * <p>An idle stream is probed, so that a store which was restored by itself is noticed before new work comes to depend on it.
  */
 public final class Relay {
     private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
@@ -34,6 +36,7 @@ public final class Relay {
     private static final int CREDIT_BYTES = 512 << 10;
 
     private static final long PATIENCE_MILLIS = 500;
+    private static final long PROBE_PERIOD_MILLIS = 1000;
     private static final int READS_AT_A_TIME = 256;
 
     private record Sent(long sequence, int bytes) {}
@@ -48,8 +51,12 @@ public final class Relay {
     private int unacknowledgedBytes;
     /** The last batch that was sent or had nothing for this subscriber. */
     private long cursor;
-    /** A mark that the subscriber has committed. Any, even 0, is a true predecessor of a batch with nothing owed before it. */
-    private long mark;
+
+    private final int subscriberNumber;
+
+    private long probeDueMillis;
+    private boolean probeUnanswered;
+    private boolean subscriberLostEvents;
 
     private @Nullable Leadership target;
     /** The node that deliveries are sent to: the target, or a follower that passes them on. */
@@ -71,6 +78,7 @@ public final class Relay {
         // A neighbour must not wait while batches that were kept for another service are offered to it again.
         long taken = neighbour == null ? 0 : Math.min(neighbour.markOf(store.number()), outbox.last());
         this.cursor = Math.max(outbox.trimmed(), taken);
+        this.subscriberNumber = subscriber.number();
         subscriber.reactsTo().forEach(types::set);
         if (store.header().isStopped(subscriber.name())) {
             stopForGood();
@@ -95,7 +103,15 @@ public final class Relay {
         return subscriber;
     }
 
+    boolean hasSubscriberLostEvents() {
+        return subscriberLostEvents;
+    }
+
     void acknowledge(Receipt receipt) {
+        if (receipt.hasMark() || receipt.getLostEvents()) {
+            probeUnanswered = false;
+            subscriberLostEvents = receipt.getLostEvents();
+        }
         if (broken) {
             return;
         }
@@ -111,7 +127,8 @@ public final class Relay {
         }
         // Even the receipt of a repeat shows that the link is working through what was sent.
         progressMillis = store.elapsedMillis();
-        mark = Math.max(mark, receipt.getMark());
+        store.header().acknowledge(subscriberNumber, receipt.getMark());
+        long mark = mark();
         while (!unacknowledged.isEmpty() && unacknowledged.getFirst().sequence() <= mark) {
             int bytes = unacknowledged.removeFirst().bytes();
             unacknowledgedBytes -= bytes;
@@ -136,6 +153,37 @@ public final class Relay {
             turnedDown = false;
         }
         catchUp();
+        if (neighbour == null && !broken && unacknowledged.isEmpty() && store.elapsedMillis() >= probeDueMillis) {
+            probe();
+        }
+    }
+
+    private void probe() {
+        if (probeUnanswered) {
+            router.doubt(subscriber);
+        }
+        probeUnanswered = true;
+        probeDueMillis = store.elapsedMillis() + PROBE_PERIOD_MILLIS;
+        router.send(
+                router.leadership(subscriber).node(),
+                subscriber,
+                SagaMessage.newBuilder().setDelivery(nextDelivery()));
+    }
+
+    /** A mark that the subscriber has committed. Any is a true predecessor of a batch with nothing owed before it. */
+    private long mark() {
+        return store.header().acknowledgedBy(subscriberNumber);
+    }
+
+    private Delivery.Builder nextDelivery() {
+        return Delivery.newBuilder()
+                .setSender(store.id().service())
+                .setPredecessor(
+                        unacknowledged.isEmpty()
+                                ? mark()
+                                : unacknowledged.getLast().sequence())
+                .setPredecessorAcknowledged(unacknowledged.isEmpty())
+                .setSenderNumber(store.number());
     }
 
     /** A deposed leader can hear of a batch that it has not made, but it commits nothing. Any other's store has lost data. */
@@ -207,15 +255,7 @@ public final class Relay {
             target = leader;
             progressMillis = store.elapsedMillis();
         }
-        Delivery.Builder addressed = Delivery.newBuilder()
-                .setSender(store.id().service())
-                .setPredecessor(
-                        unacknowledged.isEmpty()
-                                ? mark
-                                : unacknowledged.getLast().sequence())
-                .setPredecessorAcknowledged(unacknowledged.isEmpty())
-                .setSenderNumber(store.number())
-                .setBatch(batch);
+        Delivery.Builder addressed = nextDelivery().setBatch(batch);
         Delivery delivery = (firstHop == leader.node() ? addressed : addressed.setPassTo(leader.node())).build();
         unacknowledged.addLast(new Sent(cursor, delivery.getSerializedSize()));
         unacknowledgedBytes += delivery.getSerializedSize();

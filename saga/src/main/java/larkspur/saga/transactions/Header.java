@@ -34,7 +34,9 @@ public final class Header {
     private final int incarnation;
     private final long reconcileUpTo;
     private final long[] marks = new long[TableByte.MOST_SERVICES];
+    private final long[] acknowledged = new long[TableByte.MOST_SERVICES];
     private final List<String> stopped;
+    private boolean inboxBehind;
     private long savedMillis;
     private long lastBatch;
     private long trimmed;
@@ -64,6 +66,9 @@ public final class Header {
         boolean reborn = coldStart || row.getIncarnation() == 0;
         this.incarnation = row.getIncarnation() + (reborn ? 1 : 0);
         this.reconcileUpTo = reborn ? lastBatch : row.getOutbox().getReconcileUpTo();
+        this.inboxBehind = row.getInboxBehind();
+        List<Long> heard = row.getOutbox().getAcknowledgedList();
+        Arrays.setAll(acknowledged, subscriber -> subscriber < heard.size() ? heard.get(subscriber) : 0);
         Arrays.setAll(marks, sender -> sender < row.getInboxMarksCount() ? row.getInboxMarks(sender) : 0);
         change();
     }
@@ -108,6 +113,28 @@ public final class Header {
     public void stop(String subscriber) {
         change();
         stopped.add(subscriber);
+    }
+
+    /** Whether this store has gone back in time by itself, as when only its replicas are restored from a backup. */
+    public boolean hasLostEvents() {
+        return inboxBehind || !stopped.isEmpty();
+    }
+
+    public void noteInboxBehind() {
+        if (!inboxBehind) {
+            change();
+            inboxBehind = true;
+        }
+    }
+
+    /** A mark that the subscriber has committed. */
+    public long acknowledgedBy(int subscriber) {
+        return acknowledged[subscriber];
+    }
+
+    /** It is stored with the next change, which is no later than the deletion of those batches. */
+    public void acknowledge(int subscriber, long mark) {
+        acknowledged[subscriber] = Math.max(acknowledged[subscriber], mark);
     }
 
     /** The last batch that the inbox took from a sender. */
@@ -159,9 +186,13 @@ public final class Header {
                         .setReconcileUpTo(reconcileUpTo))
                 .setLastTask(lastTask)
                 .setServices(services)
+                .setInboxBehind(inboxBehind)
                 .setIncarnation(incarnation);
         for (long mark : marks) {
             row.addInboxMarks(mark);
+        }
+        if (Arrays.stream(acknowledged).anyMatch(mark -> mark != 0)) {
+            Arrays.stream(acknowledged).forEach(row.getOutboxBuilder()::addAcknowledged);
         }
         HEADER.put(rows, ByteString.EMPTY, row.build());
     }

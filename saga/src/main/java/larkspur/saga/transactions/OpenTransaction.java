@@ -253,6 +253,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public boolean hasLostEvents(String service) {
+        return store.outputs().hasLostEvents(service);
+    }
+
+    @Override
     public long providerMillis(Subject subject) {
         return store.world().providerTime().millis(subject.key());
     }

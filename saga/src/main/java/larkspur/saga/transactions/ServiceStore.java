@@ -30,6 +30,8 @@ public final class ServiceStore {
 
         void defer(Message event);
 
+        boolean hasLostEvents(String service);
+
         /** Throws if the service can't make such a call. */
         void check(Call call);
 
