@@ -8,14 +8,14 @@
 |---|---|
 | Payment's step asks only payment, and intake believed its decline at once. The cancellation's only mark was at the warehouse | News of a rejection from before or across a cold start waits for intake's look-up at both providers, and a cancellation's mark wins |
 | A declined renewal left the same marks as a cancellation, so a decline that nobody had heard decided between them | Each has a range of tries of its own (`Mark`), in the keys of all three undos |
-| A cancellation was taken once one provider had shown that there was no charge. The other may hold the rejection | It waits for both |
+| A cancellation was taken once one provider had shown that there was no charge. The other may hold the rejection | An order that was stuck in the copy can only have been rejected in a replay. That now leaves a trace at both providers, a mark or a void, and the cancellation waits if it sees one. For any other order it waits for both |
 | A stuck order whose call in doubt was turned down could be cancelled | That gets 409 `turned_down`. A replay ends the order |
 | Payment gave up a key in doubt that it had not looked up, and a replay tried the card again | After a cold start, a decline of an order that never had a hold stands |
 
-**Wrong guesses.** Rejecting such a stuck order with no operator. Its ledger is the same after a plain restart, where only an operator may end `stuck`. Answering its cancellation with a rejected order breaks the promise that an acknowledged cancellation holds.
+**Wrong guesses.** Making every cancellation wait for both providers. That brought back a part of [an older bug](bug-22-restart-in-an-outage.md), as its script showed. Rejecting such a stuck order with no operator. Its ledger is the same after a plain restart, where only an operator may end `stuck`. Answering its cancellation with a rejected order breaks the promise that an acknowledged cancellation holds.
 
 **Tests.** `SameEndingTest`.
 
-**Cost.** After a restart of all nodes, a stuck order can't be cancelled while either provider is down, and a declined order stays pending until the warehouse has answered. It gets stuck if that takes five minutes. Each rejection then takes two more look-ups. One more error code, and one more field in an open order.
+**Cost.** After a restart of all nodes, an order that got stuck since then can't be cancelled while either provider is down, and a declined order stays pending until the warehouse has answered. It gets stuck if that takes five minutes. Each rejection then takes two more look-ups. A decline in a replay takes two more calls. One more error code, and one more field in an open order.
 
-**What is left.** An ending of which no provider has a trace is lost with the time since the backup: a cancellation whose marks had not arrived. The same holds for a declined renewal whose marks had not arrived, if payment is then down for a whole budget after the restore, since its decline can't be told from an unheard one.
+**What is left.** An ending of which no provider has a trace is lost with the time since the backup: a cancellation whose marks had not arrived. A rejection in a replay can still become `cancelled` if its trace had not reached the other provider, the one that turned it down is down after the restore, and an operator cancels the order.

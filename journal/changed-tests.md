@@ -147,10 +147,10 @@ rightly ends the page's warning. Those reads now fail too, and the assertions ar
 A model that wrote none of the changed tests under `node/` and `directory/` read every hunk there that lost a line. None is weaker: stand-ins now send `expires_at` and `not_executed`,
 exact lists of calls gained look-ups, and `FoundingGuardTest` and `RegionsFileTest` went with the classes that a cluster's id and the check of a new address replaced.
 
-## A cancellation after a restart waits for both providers
+## A cancellation after a restart may wait for both providers
 
-`RestartInOutageTest` required a 202 for a cancellation while one provider was down. That cancellation [can turn a rejection into `cancelled`](bug-restore-swaps-endings.md), so the
-tests now require a 503, and then a 202 and the same undoing once the provider is back. The outside check's list of documented answers has the new 409 `turned_down`.
+`RestartInOutageTest` required a 202 for a cancellation while one provider was down. That cancellation [can turn a rejection into `cancelled`](bug-restore-swaps-endings.md), so for an order that was
+pending at the restart two cases now require a 503, and then a 202 once the provider is back. The outside check's list of documented answers has the new 409 `turned_down`.
 `AcrossRestoresTest` had a case that hung on seed 500808. `SameEndingTest` scripts it.
 
 ## A stuck order that may have been charged answers 503

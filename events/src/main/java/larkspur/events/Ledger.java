@@ -134,6 +134,11 @@ public record Ledger(String order, List<Verdict> verdicts) {
         return isUndoneByIntake() || (isRenewalDeclined() && !wasConfirmed());
     }
 
+    /** For one provider's verdicts. Payment's only trace of a rejection by the warehouse is the void that follows. */
+    public boolean hintsAtAnEnding() {
+        return isCalledOff() || isTurnedDown() || (made(Effect.HOLD).isPresent() && !hasUnreversedHold());
+    }
+
     /** Which of the two it was. A decline that nobody heard may have come before a cancellation. */
     public boolean isCalledOffByDecline() {
         return !has(Mark.CANCELLED) && (has(Mark.DECLINED) || isRenewalDeclined());

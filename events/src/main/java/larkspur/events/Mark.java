@@ -11,7 +11,7 @@ public enum Mark {
     CANCELLED(1),
     /** An operator has given the capture up. */
     DISMISSED(2),
-    /** The card was declined when the order's hold was renewed. */
+    /** The card was declined in a replay, as when the order's hold was renewed. */
     DECLINED(3);
 
     private static final int TRIES = 1_000_000;

@@ -18,7 +18,7 @@ public sealed interface OrderEvent extends Message.Payload {
 
     record OrderConfirmed(long total, String currency) implements OrderEvent {}
 
-    /** An operator has cancelled it, or the renewal of its hold was declined. */
+    /** An operator has cancelled it, or its card was declined in a replay. */
     record OrderCancelled(boolean declined) implements OrderEvent {}
 
     /** An operator has replayed what this step parked. The expiry is that of the order's hold, if intake knows it. */

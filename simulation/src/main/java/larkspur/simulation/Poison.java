@@ -25,6 +25,7 @@ final class Poison implements Drill {
     private final Map<String, Double> shares = new HashMap<>();
     private final Set<String> failingEvents = new HashSet<>();
     private boolean failedAnEvent;
+    private long eventsOfOrdersHandled;
 
     Poison(Dice dice) {
         this.dice = dice;
@@ -54,10 +55,15 @@ final class Poison implements Drill {
 
     @Override
     public void onEvent(String service, ByteString subject) {
+        eventsOfOrdersHandled += subject.isEmpty() ? 0 : 1;
         if (failingEvents.contains(service) && subject.startsWith(CUSTOMER)) {
             failedAnEvent = true;
             throw new IllegalStateException("a drill");
         }
+    }
+
+    long eventsOfOrdersHandled() {
+        return eventsOfOrdersHandled;
     }
 
     boolean hasFailedAnEvent() {

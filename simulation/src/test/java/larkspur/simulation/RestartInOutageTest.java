@@ -33,7 +33,7 @@ class RestartInOutageTest {
         "WAREHOUSE, book, true, replay",
         "WAREHOUSE, book, false, replay"
     })
-    void anOrderIsStuckAndUnchargedAndCanBeReplayed(Provider down, String operation, boolean stuck, String verb) {
+    void anOrderIsStuckAndUnchargedAndTakesCommands(Provider down, String operation, boolean stuck, String verb) {
         for (Layout layout : Layout.values()) {
             run(layout, shop -> {
                 shop.fail("refuse " + operation);
@@ -48,14 +48,16 @@ class RestartInOutageTest {
                                 "stuck",
                                 "uncharged",
                                 down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
-                // The provider that is down may have turned the order down since the copy.
-                assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(verb.equals("cancel") ? 503 : 202);
+                // If it was pending in the copy, only the provider that is down may know that it was rejected.
+                boolean waits = verb.equals("cancel") && !stuck;
+                assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(waits ? 503 : 202);
                 // A replay may have to wait for two of a void's attempts.
                 shop.idle(130);
-                assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+                assertThat(shop.read(order).getStatus())
+                        .isEqualTo(verb.equals("cancel") && stuck ? "cancelled" : "stuck");
                 shop.heal();
                 shop.idle(70);
-                if (verb.equals("cancel")) {
+                if (waits) {
                     assertThat(shop.intervene(verb, order).getOrders(0).getStatus())
                             .isEqualTo("cancelled");
                     shop.idle(10);
@@ -88,7 +90,7 @@ class RestartInOutageTest {
     }
 
     @Test
-    void aCancellationWaitsOutTheOutageAndVoidsAHoldThatWasMadeSinceTheCopy() {
+    void aCancellationInTheOutageVoidsAHoldThatWasMadeSinceTheCopy() {
         run(Layout.APART, shop -> {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -100,11 +102,7 @@ class RestartInOutageTest {
             restoreWith(shop, copy, PAYMENT);
             shop.idle(PARKING_SECONDS);
 
-            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
-            assertThat(shop.read(order).getHold()).isEqualTo("unknown");
-            shop.fail("refuse book");
-            shop.idle(70);
-            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            assertThat(shop.intervene("cancel", order).getOrders(0).getHold()).isEqualTo("unknown");
             shop.heal();
             shop.idle(70);
             assertThat(shop.executed()).containsExactlyInAnyOrder("authorize", "reserve", "release", "void");
@@ -150,6 +148,25 @@ class RestartInOutageTest {
                         .containsOnly("stuck uncharged");
             }
             shop.heal();
+        });
+    }
+
+    /** Each time that it is handled, it is written anew. */
+    @Test
+    void newsThatWaitsForALookUpBacksOff() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            shop.place(1);
+            restore(shop, shop.world.backups.take(), "refuse lookup");
+            shop.idle(PARKING_SECONDS);
+            long before = shop.world.fleet.poison().eventsOfOrdersHandled();
+            shop.idle(360);
+
+            assertThat(shop.world.fleet.poison().eventsOfOrdersHandled() - before)
+                    .isLessThan(40);
+            assertThat(shop.backlog("stuck")).isEqualTo(1);
+            shop.heal();
+            shop.idle(70);
         });
     }
 

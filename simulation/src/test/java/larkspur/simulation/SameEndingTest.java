@@ -137,6 +137,27 @@ class SameEndingTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void norOneThatWasStuckInTheCopy(Provider turnsDown) {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(WAREHOUSE, "stock/TEAPOT", "{'units':0}");
+            shop.fail("refuse authorize");
+            SeenOrder order = placeWith(shop, turnsDown == PAYMENT ? "tok_decline" : "tok_visa");
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.intervene("replay", order);
+            assertEnds(shop, order, "rejected");
+            shop.world.backups.restore(copy, () -> takeDown(shop, turnsDown));
+            shop.awaitNodes();
+            shop.idle(20);
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
+            assertEnds(shop, order, "rejected");
+        });
+    }
+
     /** Its capture is still owed. Both providers are down for longer than the budget. */
     @ParameterizedTest
     @ValueSource(ints = {30, 400})

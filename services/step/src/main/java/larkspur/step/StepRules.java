@@ -32,7 +32,7 @@ public interface StepRules {
     /**
      * What it announces once nothing of its work is left or can appear.
      *
-     * @param declined the order was called off because the renewal of its hold was declined
+     * @param declined the order was called off because its card was declined in a replay
      */
     default Optional<OrderEvent> undone(boolean declined) {
         return Optional.empty();

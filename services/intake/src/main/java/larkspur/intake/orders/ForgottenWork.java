@@ -28,12 +28,12 @@ final class ForgottenWork {
         if ((!order.isRenewing() && order.step != Step.PAYMENT) || ledger.isUndoneByIntake()) {
             return ledger;
         }
-        return nextTry() != 0 ? ledger.withoutDeclinesBefore(nextKey()) : ledger.withoutDeclines();
+        return order.nextTry() != 0 ? ledger.withoutDeclinesBefore(nextKey()) : ledger.withoutDeclines();
     }
 
     /** The same, but a decline stays unless it is certain that nobody heard it. */
     Ledger withDeclinesThatMayBeHeard() {
-        return nextTry() == 0 ? ledger : withoutUnheardDeclines();
+        return order.nextTry() == 0 ? ledger : withoutUnheardDeclines();
     }
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
@@ -46,7 +46,7 @@ final class ForgottenWork {
         }
         // If the step was behind when it gave up, what the providers show may be work from before that. But a booking
         // by a later step may have confirmed the order.
-        if (nextTry() == 0) {
+        if (order.nextTry() == 0) {
             return !order.isRenewing()
                     && order.step.getNumber() < Step.SHIPPING_VALUE
                     && ledger.made(Effect.BOOKING).isPresent();
@@ -82,7 +82,7 @@ final class ForgottenWork {
         return order.step == Step.PAYMENT
                 && order.reason == Reason.PAYMENT_UNAVAILABLE
                 && order.hold != Hold.NONE
-                && nextTry() == 0;
+                && order.nextTry() == 0;
     }
 
     /** Intake has parked news of the steps, which may be any distance ahead of the order's own step. */
@@ -97,14 +97,10 @@ final class ForgottenWork {
     }
 
     private boolean hasLaterHold() {
-        return nextTry() != 0 && ledger.hasHoldSince(nextKey());
+        return order.nextTry() != 0 && ledger.hasHoldSince(nextKey());
     }
 
     private CallKey nextKey() {
-        return CallKey.after(nextTry() - 1);
-    }
-
-    private int nextTry() {
-        return order.renewal == null ? order.parkedBeforeTry : order.renewal.parkedBeforeTry();
+        return CallKey.after(order.nextTry() - 1);
     }
 }

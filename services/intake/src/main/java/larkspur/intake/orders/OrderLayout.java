@@ -61,7 +61,7 @@ enum OrderLayout implements Layout<OrderState> {
                 .number(order.replays)
                 .number(order.resumedIn)
                 .number(order.incarnation)
-                .number(storedParkedBeforeTry(order));
+                .number(order.nextTry());
         record.flag(order.dismissed)
                 .flag(order.unverified)
                 .flag(order.reconciled)
@@ -222,7 +222,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .setNextAttemptAt(order.nextAttemptAt)
                     .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
-                    .setParkedBeforeTry(storedParkedBeforeTry(order))
+                    .setParkedBeforeTry(order.nextTry())
                     .setMayRenew(order.mayRenew)
                     .setWarnedOfVoid(order.warnedOfVoid)
                     .setUnchargedIn(order.unchargedIn)
@@ -232,11 +232,6 @@ enum OrderLayout implements Layout<OrderState> {
                     .addAllEventsAfterRenewal(eventsAfterRenewal(order)));
         }
         Tables.ORDERS.put(rows, subject.key(), row.build());
-    }
-
-    /** Only one of the step and the renewal can have parked the order, so they share a stored field. */
-    private static int storedParkedBeforeTry(OrderState order) {
-        return order.renewal == null ? order.parkedBeforeTry : order.renewal.parkedBeforeTry();
     }
 
     private static List<Letter> stepsAfterRenewal(OrderState order) {

@@ -126,6 +126,11 @@ final class OrderState implements Cloneable {
         return foundEnding == Ending.STEP_REJECTED || foundEnding == Ending.RENEWAL_DECLINED;
     }
 
+    /** The {@link #parkedBeforeTry} of its step or its renewal. Only one of them can have parked it. */
+    int nextTry() {
+        return renewal == null ? parkedBeforeTry : renewal.parkedBeforeTry();
+    }
+
     boolean isRenewing() {
         return renewal != null;
     }

@@ -28,7 +28,7 @@ import larkspur.rules.Transaction;
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
  * as unknown, and takes no operator's command, until the providers have been asked about it. Either provider alone can show that
- * it is uncharged, which is enough for a replay.
+ * it is uncharged, which is enough for a replay, and for a cancellation if it was stuck already.
  *
  * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
  * somebody reads it. One that waits for an operator is looked up anyway, as it may have been replayed or cancelled since the copy.
@@ -107,9 +107,13 @@ public final class Reconciler {
         if (order.state().letters.isEmpty() || !check(order)) {
             return false;
         }
-        // A replay's steps look the order up themselves. Any other command is final, and either provider may know of
-        // another ending.
-        return verb != Verb.REPLAY || doubtsCharge(order);
+        OrderState state = order.state();
+        if (verb == Verb.CANCEL && !state.isFinal()) {
+            // If it was stuck in its copy, only a replay can have rejected it, and both providers have a trace of that.
+            return doubtsCharge(order) || state.nextTry() == 0 || state.foundEnding != Ending.NO_ENDING;
+        }
+        // A replay's steps look the order up themselves.
+        return state.isFinal() ? verb != Verb.REPLAY : doubtsCharge(order);
     }
 
     /** Returns whether the order is behind, in which case it now says so and is being looked up. */
@@ -208,7 +212,10 @@ public final class Reconciler {
             if (doubtsCharge(order)
                     && !shown.wasConfirmed()
                     && shown.made(Effect.BOOKING).isEmpty()) {
-                order.change(state -> state.unchargedIn = order.tx().incarnation());
+                order.change(state -> {
+                    state.unchargedIn = order.tx().incarnation();
+                    state.foundEnding = shown.hintsAtAnEnding() ? Ending.STEP_REJECTED : Ending.NO_ENDING;
+                });
                 check(order);
             }
             return;

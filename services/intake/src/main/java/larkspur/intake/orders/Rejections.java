@@ -24,28 +24,31 @@ final class Rejections {
             Reconciler.awaitLookUp(order, Objects.requireNonNull(work.cause()), step);
         } else if (found == Ending.ENDED_CANCELLED) {
             calledOff(order, false);
-        } else if (step == Step.PAYMENT && (order.state().isRenewing() || found == Ending.RENEWAL_DECLINED)) {
-            renewalDeclined(order);
+        } else if (step == Step.PAYMENT && (order.state().replays > 0 || found == Ending.RENEWAL_DECLINED)) {
+            declinedInReplay(order);
         } else {
             reject(order, step, outcome, reason);
         }
     }
 
     /** The providers show that the order has ended. */
-    static void calledOff(StoredOrder order, boolean renewalDeclined) {
+    static void calledOff(StoredOrder order, boolean declined) {
         if (order.state().isFinal()) {
             return;
         }
         order.change(state -> state.reconciled = true);
-        if (renewalDeclined) {
-            renewalDeclined(order);
+        if (declined) {
+            declinedInReplay(order);
         } else {
             Interventions.cancel(order);
         }
     }
 
-    /** Unlike a first decline, this one leaves goods to be released and perhaps a booking to be undone. */
-    private static void renewalDeclined(StoredOrder order) {
+    /**
+     * A renewal's decline leaves goods to be released and perhaps a booking to be undone. Any decline in a replay also leaves its mark at
+     * the warehouse, since a backup may have the order as stuck, and an operator may cancel that while payment is down.
+     */
+    private static void declinedInReplay(StoredOrder order) {
         Interventions.callOff(order, state -> {
             History.add(state, Step.PAYMENT, Outcome.DECLINED, order.age());
             state.status = Status.REJECTED;
