@@ -14,6 +14,8 @@
 
 **Wrong guesses.** Making every cancellation wait for both providers. That brought back a part of [an older bug](bug-22-restart-in-an-outage.md), as its script showed. Rejecting such a stuck order with no operator. Its ledger is the same after a plain restart, where only an operator may end `stuck`. Answering its cancellation with a rejected order breaks the promise that an acknowledged cancellation holds.
 
+Seed 701489 then showed a stuck order that a decline's mark rejected with `replays: 0`. The forgotten replay now counts.
+
 **Tests.** `SameEndingTest`.
 
 **Cost.** After a restart of all nodes, an order that got stuck since then can't be cancelled while either provider is down, and a declined order stays pending until the warehouse has answered. It gets stuck if that takes five minutes. Each rejection then takes two more look-ups. A decline in a replay takes two more calls. One more error code, and one more field in an open order.

@@ -155,6 +155,7 @@ class SameEndingTest {
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             assertEnds(shop, order, "rejected");
+            assertThat(shop.read(order).getReplays()).isEqualTo(1);
         });
     }
 

@@ -36,7 +36,14 @@ final class Rejections {
         if (order.state().isFinal()) {
             return;
         }
-        order.change(state -> state.reconciled = true);
+        order.change(state -> {
+            state.reconciled = true;
+            // Only a replay can have tried the card again.
+            if (declined && state.status == Status.STUCK) {
+                History.add(state, state.step, Outcome.REPLAYED, order.age());
+                state.replays++;
+            }
+        });
         if (declined) {
             declinedInReplay(order);
         } else {
