@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import java.util.Collection;
 import larkspur.replication.v1.Room;
+import larkspur.storage.MergeRoom;
 import larkspur.storage.SharedLog;
 import larkspur.storage.StoreFolder;
 import org.slf4j.Logger;
@@ -17,15 +18,22 @@ final class DiskPressure {
     /** The margin, for the work that is under way when writes stall, is this part of the log's size, which follows the disk's. */
     private static final int MARGINS_IN_A_LOG = 3;
 
+    /** A write goes to the log and to the rows, and a leader may hear of a stall two pulses after it. */
+    private static final int PULSES_OF_HEADROOM = 4;
+
     private static final int WARNING_PULSES = 60 * Pulse.PER_SECOND;
 
     private final Machine machine;
     private final Pulse pulse;
+    private final SharedLog log;
     private final long marginBytes;
     private Room room = Room.ROOM_ENOUGH;
+    private boolean mergeNeedsTheLogsRoom;
+    private long bytesForAPulse = Long.MAX_VALUE;
     private long nextWarningAt;
 
-    DiskPressure(Machine machine, Limits limits, Pulse pulse) {
+    DiskPressure(Machine machine, Limits limits, Pulse pulse, SharedLog log) {
+        this.log = log;
         this.machine = machine;
         this.pulse = pulse;
         this.marginBytes = (long) limits.segmentBytes() * limits.keptSegments() / MARGINS_IN_A_LOG;
@@ -33,6 +41,11 @@ final class DiskPressure {
 
     Room room() {
         return room;
+    }
+
+    /** What one group's work that can wait may write before the disk is next looked at. */
+    long bytesForAPulse() {
+        return bytesForAPulse;
     }
 
     long marginBytes() {
@@ -43,8 +56,11 @@ final class DiskPressure {
         return room != Room.ROOM_ENOUGH;
     }
 
-    void onPulse(Collection<Replica> replicas) {
+    /** Call it at each pulse, and when a replica has been opened. */
+    void update(Collection<Replica> replicas) {
         room = measure(replicas.stream().map(Replica::checkpointer).toList());
+        machine.engine().hurryMerges(stallsWrites());
+        log.squeeze(room == Room.ROOM_NONE || mergeNeedsTheLogsRoom);
         if (room == Room.ROOM_NONE && pulse.now() >= nextWarningAt) {
             nextWarningAt = pulse.now() + WARNING_PULSES;
             LOG.warn("The disk is down to its last reserve. Open orders wait unless peers have room. Grow the disk");
@@ -52,20 +68,26 @@ final class DiskPressure {
     }
 
     private Room measure(Collection<Checkpointer> checkpointers) {
-        long spareBytes = StoreFolder.spareBytes(machine.disk());
-        long mergeBytes = machine.engine().bytesForMerges(spareBytes);
-        long unwrittenBytes =
-                checkpointers.stream().mapToLong(Checkpointer::unwrittenBytes).sum();
+        long spareBytes = Math.min(StoreFolder.spareBytes(machine.disk()), Long.MAX_VALUE / 2);
         long logsSpareBytes = SharedLog.spareBytes(machine.disk());
-        if (spareBytes - unwrittenBytes - mergeBytes >= marginBytes && logsSpareBytes >= 0) {
+        MergeRoom merges = machine.engine().roomForMerges(spareBytes + log.squeezableBytes());
+        mergeNeedsTheLogsRoom = merges.dueBytes() > 0 && merges.dueBytes() >= spareBytes;
+        long leftBytes = spareBytes
+                - checkpointers.stream().mapToLong(Checkpointer::unwrittenBytes).sum();
+        // Only a checkpoint shows that a merge is due, and by then it has taken its own room.
+        boolean checkpointsHelp = checkpointers.stream().anyMatch(Checkpointer::canMakeRoom);
+        long keptBytes = checkpointsHelp ? merges.anyBytes() : merges.dueBytes();
+        long headroomBytes = Math.max(marginBytes, Math.min(leftBytes - merges.anyBytes(), logsSpareBytes));
+        bytesForAPulse = headroomBytes / PULSES_OF_HEADROOM / Math.max(1, checkpointers.size());
+        if (leftBytes - keptBytes >= marginBytes && logsSpareBytes >= 0) {
             return Room.ROOM_ENOUGH;
         }
         if (checkpointers.stream().anyMatch(Checkpointer::lacksRoom)) {
             return Room.ROOM_NONE;
         }
-        if (checkpointers.stream().anyMatch(Checkpointer::canMakeRoom)) {
-            return spareBytes < unwrittenBytes || logsSpareBytes < 0 ? Room.ROOM_LOG_WAITS : Room.ROOM_BEING_MADE;
+        if (checkpointsHelp) {
+            return leftBytes < 0 || logsSpareBytes < 0 ? Room.ROOM_LOG_WAITS : Room.ROOM_BEING_MADE;
         }
-        return mergeBytes > 0 ? Room.ROOM_BEING_MADE : Room.ROOM_NONE;
+        return merges.dueBytes() > 0 ? Room.ROOM_BEING_MADE : Room.ROOM_NONE;
     }
 }

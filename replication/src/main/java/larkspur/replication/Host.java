@@ -42,7 +42,7 @@ final class Host {
         this.machine = machine;
         this.limits = limits;
         this.log = log;
-        this.pressure = new DiskPressure(machine, limits, pulse);
+        this.pressure = new DiskPressure(machine, limits, pulse, log);
         this.commit = new GroupCommit(machine, log, handicap);
         this.rowsWorker = worker(machine, "checkpoints");
         this.snapshotWorker = worker(machine, "snapshots");

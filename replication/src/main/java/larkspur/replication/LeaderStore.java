@@ -42,6 +42,7 @@ final class LeaderStore implements Store {
     private boolean wantsSeal;
     private boolean wantsConfirmation;
     private boolean held;
+    private long leftInPulseBytes;
     private Room room = Room.ROOM_ENOUGH;
     private boolean deposed;
 
@@ -137,11 +138,12 @@ final class LeaderStore implements Store {
     }
 
     @Override
-    public boolean isStalled() {
-        return room != Room.ROOM_ENOUGH;
+    public long roomBytes() {
+        return room == Room.ROOM_ENOUGH ? leftInPulseBytes - uncommittedBytes() : 0;
     }
 
-    void setRoom(Room now) {
+    void setRoom(Room now, long bytesForAPulse) {
+        leftInPulseBytes = bytesForAPulse;
         room = now;
     }
 
@@ -174,6 +176,7 @@ final class LeaderStore implements Store {
         if (effects != null) {
             // To commit this entry, a majority must acknowledge this leader after every call of this tick.
             lastIndex = consensus.append(effects);
+            leftInPulseBytes -= effects.size();
         } else if (wantsConfirmation) {
             confirmation = consensus.confirm();
         }

@@ -130,6 +130,7 @@ public final class RaftStores implements Stores {
         replicas.put(group.id(), replica);
         byName.put(group.name(), replica);
         host.countReplicas(replicas.size());
+        host.pressure.update(replicas.values());
         replica.start();
     }
 
@@ -233,9 +234,7 @@ public final class RaftStores implements Stores {
     }
 
     private void onPulse() {
-        host.pressure.onPulse(replicas.values());
-        host.machine.engine().hurryMerges(host.pressure.stallsWrites());
-        host.log.squeeze(host.pressure.room() == Room.ROOM_NONE);
+        host.pressure.update(replicas.values());
         // A leader that starts may open further stores.
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
         if (host.pulse.isHeartbeat()) {

@@ -7,7 +7,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Raft;
-import larkspur.replication.v1.Room;
 import larkspur.storage.GroupLog;
 import org.jspecify.annotations.Nullable;
 
@@ -71,15 +70,16 @@ final class Reign {
         return store == null && stage instanceof Leading;
     }
 
-    void serve(LeaderStore newStore, Function<Store, Store.Leader> onLeading) {
+    void serve(LeaderStore newStore, DiskPressure own, Function<Store, Store.Leader> onLeading) {
         store = newStore;
+        noteRoom(own);
         newStore.handTo(onLeading);
     }
 
     /** Tells the store what room its replicas have, given that on this node's disk. */
-    void noteRoom(Room own) {
+    void noteRoom(DiskPressure own) {
         if (store != null) {
-            store.setRoom(followers.room(own));
+            store.setRoom(followers.room(own.room()), own.bytesForAPulse());
         }
     }
 

@@ -298,7 +298,7 @@ final class Replica {
         checkpointer.onPulse();
         if (reign != null) {
             reign.onPulse();
-            reign.noteRoom(host.pressure.room());
+            reign.noteRoom(host.pressure);
         }
         if (consensus != null) {
             consensus.onPulse();
@@ -365,8 +365,8 @@ final class Replica {
             reign.serve(
                     new LeaderStore(
                             consensus, rows, host::nextReader, !gate.hasStayedUp(), () -> host.commit.include(this)),
+                    host.pressure,
                     onLeading);
-            reign.noteRoom(host.pressure.room());
         }
     }
 

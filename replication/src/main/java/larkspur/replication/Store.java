@@ -63,8 +63,8 @@ public interface Store {
     /** The size of the writes that have not committed, for back-pressure. */
     long uncommittedBytes();
 
-    /** Whether the replicas' disks have no room just now for writes that can wait. Others are still taken. */
-    boolean isStalled();
+    /** How much room the replicas' disks have just now for writes that can wait, which may be none. Others are still taken. */
+    long roomBytes();
 
     /** Whoever works on a store while this node leads it. */
     interface Leader {

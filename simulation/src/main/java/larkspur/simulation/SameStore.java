@@ -64,8 +64,8 @@ class SameStore implements Store {
     }
 
     @Override
-    public boolean isStalled() {
-        return inner.isStalled();
+    public long roomBytes() {
+        return inner.roomBytes();
     }
 
     @Override

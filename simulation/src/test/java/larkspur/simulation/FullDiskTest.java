@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.simulators.Provider;
@@ -77,6 +78,24 @@ class FullDiskTest {
     void theBacklogFinishesInTheRoomThatIsLeftWhenOrdersAreRefused() {
         withBacklog(shop -> {
             NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() * 2 / 5));
+            shop.heal();
+        });
+    }
+
+    @Test
+    void alsoIfEachOrderIsReadAfterARestartWhichWritesItAgain() {
+        withBacklog(shop -> {
+            List<SeenOrder> orders = shop.world.clients.history().stream()
+                    .flatMap(placing -> placing.getOrdersList().stream())
+                    .toList();
+            NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 3));
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            for (SeenOrder order : orders) {
+                shop.world.clients.shop(Clients.reading(order), _ -> {});
+                shop.world.simulation.runFor(Duration.ofMillis(5));
+            }
+            shop.idle(10);
             shop.heal();
         });
     }

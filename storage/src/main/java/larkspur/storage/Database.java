@@ -55,9 +55,9 @@ public interface Database extends AutoCloseable {
         /** The checkpoint of a database that may be damaged, or the start if even that can't be read. */
         Position lastCheckpoint(String folder);
 
-        /** The most room that any merge still needs which would free room, is due, and fits. It does not block. */
-        default long bytesForMerges(long spareBytes) {
-            return 0;
+        /** What merges need of so much room. It does not block. */
+        default MergeRoom roomForMerges(long spareBytes) {
+            return MergeRoom.NONE;
         }
 
         /** Whether the node would refuse orders with this much more on its disk. */

@@ -98,14 +98,13 @@ final class Merger {
         return usual.writtenBytes + relief.writtenBytes;
     }
 
-    /** What a merge of the whole store has yet to write, if one is due and fits. Otherwise zero. */
-    long bytesForMerge(long spareBytes, boolean shortOfDisk) {
+    MergeRoom roomForMerge(long spareBytes, boolean shortOfDisk) {
         List<SortedFile> all = files.files();
-        if (failure != null || !MergePolicy.isWasteful(all, shortOfDisk)) {
-            return 0;
-        }
         long bytes = Math.max(1, MergePolicy.liveBytes(all) - usual.writtenBytes);
-        return bytes < spareBytes ? bytes : 0;
+        if (failure != null || bytes >= spareBytes) {
+            return MergeRoom.NONE;
+        }
+        return new MergeRoom(MergePolicy.isWasteful(all, shortOfDisk) ? bytes : 0, bytes);
     }
 
     private List<SortedFile> usualInputs() {

@@ -29,13 +29,12 @@ public final class Merges {
         return shortWith.test(bytes);
     }
 
-    /** See {@link Database.Engine#bytesForMerges}. */
-    long bytesForMerges(long spareBytes) {
+    /** See {@link Database.Engine#roomForMerges}. */
+    MergeRoom roomForMerges(long spareBytes) {
         boolean isShort = isShortWith(0);
         return mergers.stream()
-                .mapToLong(merger -> merger.bytesForMerge(spareBytes, isShort))
-                .max()
-                .orElse(0);
+                .map(merger -> merger.roomForMerge(spareBytes, isShort))
+                .reduce(MergeRoom.NONE, MergeRoom::max);
     }
 
     void setAwaited(boolean now) {

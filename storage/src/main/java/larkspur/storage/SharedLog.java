@@ -218,6 +218,14 @@ public final class SharedLog implements AutoCloseable {
         squeezed = squeeze;
     }
 
+    /** About what being squeezed would free, once checkpoints have caught up. */
+    public long squeezableBytes() {
+        return segments.reversed().stream()
+                .skip(FEWEST_SEGMENTS)
+                .mapToLong(segment -> Math.max(segmentBytes, segment.end()))
+                .sum();
+    }
+
     /** See {@link Disk#spareBytes}. */
     public static long spareBytes(Disk disk) {
         return disk.spareBytes(Segment.FOLDER);

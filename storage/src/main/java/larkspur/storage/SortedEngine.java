@@ -53,8 +53,8 @@ public final class SortedEngine implements Database.Engine {
     }
 
     @Override
-    public long bytesForMerges(long spareBytes) {
-        return merges.bytesForMerges(spareBytes);
+    public MergeRoom roomForMerges(long spareBytes) {
+        return merges.roomForMerges(spareBytes);
     }
 
     @Override

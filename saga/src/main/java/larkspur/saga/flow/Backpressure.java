@@ -39,7 +39,12 @@ public final class Backpressure {
 
     /** Whether work that could as well be done later may be done now. It also waits while the disks have no room for it. */
     public boolean hasRoom() {
-        return isFlowing() && !store.isStalled();
+        return isFlowing() && !isStalled();
+    }
+
+    /** Whether the disks have no room just now for writes that can wait. */
+    public boolean isStalled() {
+        return store.roomBytes() <= unsealedBytes.getAsLong();
     }
 
     /** Whether work that must be done in any case, or that frees room on the disks, may be done now. */

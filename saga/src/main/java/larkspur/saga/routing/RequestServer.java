@@ -187,10 +187,13 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             R reply = service.answer(tx, request);
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
             long ageNanos = loop.nanoTime() - cameNanos;
-            if (waitNanos <= 0 && service.isProvisional(reply) && ageNanos < GRACE.toNanos()) {
+            // A read may bring its order up to date, and the reads of a whole backlog would fill a short disk.
+            boolean dropped = !reader.isEmpty() && tx.dropIfStalled();
+            if ((dropped || (waitNanos <= 0 && service.isProvisional(reply))) && ageNanos < GRACE.toNanos()) {
                 long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
                 loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
-            } else if (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply)))) {
+            } else if (dropped
+                    || (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply))))) {
                 requester.trouble(Trouble.OVERLOADED);
             } else if (waitNanos > 0) {
                 waitingCount++;

@@ -84,6 +84,15 @@ public final class OpenTransaction implements Transaction {
         afterWrites = List.of();
     }
 
+    /** Drops it if it would write a subject again while the disks have no room for that. Returns whether it did. */
+    public boolean dropIfStalled() {
+        boolean stalled = states != null && store.backpressure().isStalled();
+        if (stalled) {
+            drop();
+        }
+        return stalled;
+    }
+
     void apply() {
         for (Write<?> write = firstWrite; write != null; write = write.next) {
             write.apply(store.rows());
