@@ -30,6 +30,7 @@ final class DiskPressure {
     private Room room = Room.ROOM_ENOUGH;
     private boolean mergeNeedsTheLogsRoom;
     private long bytesForAPulse = Long.MAX_VALUE;
+    private boolean isShort;
     private long nextWarningAt;
 
     DiskPressure(Machine machine, Limits limits, Pulse pulse, SharedLog log) {
@@ -48,6 +49,11 @@ final class DiskPressure {
         return bytesForAPulse;
     }
 
+    /** Whether the node refuses orders for want of room. */
+    boolean isShort() {
+        return isShort;
+    }
+
     long marginBytes() {
         return marginBytes;
     }
@@ -59,6 +65,7 @@ final class DiskPressure {
     /** Call it at each pulse, and when a replica has been opened. */
     void update(Collection<Replica> replicas) {
         room = measure(replicas.stream().map(Replica::checkpointer).toList());
+        isShort = machine.engine().isShortWith(0, 0);
         machine.engine().hurryMerges(stallsWrites());
         log.squeeze(room == Room.ROOM_NONE || mergeNeedsTheLogsRoom);
         if (room == Room.ROOM_NONE && pulse.now() >= nextWarningAt) {

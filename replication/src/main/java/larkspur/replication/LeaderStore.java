@@ -43,6 +43,7 @@ final class LeaderStore implements Store {
     private boolean wantsConfirmation;
     private boolean held;
     private long leftInPulseBytes;
+    private boolean shortOfDisk;
     private Room room = Room.ROOM_ENOUGH;
     private boolean deposed;
 
@@ -142,8 +143,15 @@ final class LeaderStore implements Store {
         return room == Room.ROOM_ENOUGH ? leftInPulseBytes - uncommittedBytes() : 0;
     }
 
-    void setRoom(Room now, long bytesForAPulse) {
-        leftInPulseBytes = bytesForAPulse;
+    @Override
+    public boolean isShortOfDisk() {
+        return shortOfDisk;
+    }
+
+    /** @param now the room that the group has */
+    void setRoom(Room now, DiskPressure own) {
+        leftInPulseBytes = own.bytesForAPulse();
+        shortOfDisk = own.isShort();
         room = now;
     }
 

@@ -79,7 +79,7 @@ final class Reign {
     /** Tells the store what room its replicas have, given that on this node's disk. */
     void noteRoom(DiskPressure own) {
         if (store != null) {
-            store.setRoom(followers.room(own.room()), own.bytesForAPulse());
+            store.setRoom(followers.room(own.room()), own);
         }
     }
 

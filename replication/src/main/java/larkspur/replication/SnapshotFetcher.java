@@ -232,7 +232,7 @@ final class SnapshotFetcher {
                         try {
                             work.run();
                             // A store also needs room to be merged. A node that is short shuts all its shards.
-                            if (isMove && host.machine.engine().isShortWith(wantedBytes + wholeBytes)) {
+                            if (isMove && host.machine.engine().isShortWith(wantedBytes, wholeBytes)) {
                                 return () -> waitForRoom("this disk would be short with one more store");
                             }
                             long missingBytes = wantedBytes + keptBytes - StoreFolder.spareBytes(disk);

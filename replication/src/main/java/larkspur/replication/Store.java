@@ -66,6 +66,9 @@ public interface Store {
     /** How much room the replicas' disks have just now for writes that can wait, which may be none. Others are still taken. */
     long roomBytes();
 
+    /** Whether this node's disk is so short that work which frees room should go before other work. */
+    boolean isShortOfDisk();
+
     /** Whoever works on a store while this node leads it. */
     interface Leader {
         /** Called just before a tick's entry is sealed. What it writes joins that entry. */

@@ -46,10 +46,21 @@ final class GroupRuntime implements Store.Leader {
                 }
             }
             boolean writing = group.isWriting();
+            putLaterStepsFirst();
             for (ServiceRuntime service : services) {
                 service.seal(writing);
             }
         });
+    }
+
+    /** An order takes most room halfway, so on a short disk a step sends on no more than the later ones can finish. */
+    private void putLaterStepsFirst() {
+        boolean laterWaits = false;
+        for (int index = services.size() - 1; index >= 0; index--) {
+            ServiceRuntime service = services.get(index);
+            service.holdForwardCalls(laterWaits);
+            laterWaits |= group.isShortOfDisk() && service.hasForwardCallsDue();
+        }
     }
 
     @Override

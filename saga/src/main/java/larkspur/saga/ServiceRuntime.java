@@ -84,6 +84,16 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         store.seal();
     }
 
+    boolean hasForwardCallsDue() {
+        return dispatcher != null && dispatcher.hasForwardCallsDue();
+    }
+
+    void holdForwardCalls(boolean held) {
+        if (dispatcher != null) {
+            dispatcher.holdForwardCalls(held);
+        }
+    }
+
     void deposed() {
         store.share().addStores(-1);
         if (dispatcher != null) {

@@ -64,6 +64,11 @@ class SameStore implements Store {
     }
 
     @Override
+    public boolean isShortOfDisk() {
+        return inner.isShortOfDisk();
+    }
+
+    @Override
     public long roomBytes() {
         return inner.roomBytes();
     }

@@ -60,8 +60,8 @@ public interface Database extends AutoCloseable {
             return MergeRoom.NONE;
         }
 
-        /** Whether the node would refuse orders with this much more on its disk. */
-        default boolean isShortWith(long bytes) {
+        /** Whether the node would refuse orders with so many more bytes on its disk, and the room to merge a database of that size. */
+        default boolean isShortWith(long bytes, long databaseBytes) {
             return false;
         }
 

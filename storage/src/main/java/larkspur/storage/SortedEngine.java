@@ -58,8 +58,8 @@ public final class SortedEngine implements Database.Engine {
     }
 
     @Override
-    public boolean isShortWith(long bytes) {
-        return merges.isShortWith(bytes);
+    public boolean isShortWith(long bytes, long databaseBytes) {
+        return merges.isShortWith(bytes + Math.max(0, databaseBytes - merges.reservedBytes()));
     }
 
     @Override

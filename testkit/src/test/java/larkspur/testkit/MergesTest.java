@@ -152,6 +152,18 @@ class MergesTest {
     }
 
     @Test
+    void theRoomToMergeAFurtherStoreCountsOnlyBeyondWhatIsReserved() {
+        merges = new Merges(Runnable::run, Runnable::run, bytes -> bytes > 600 * KIB);
+        try (Database database = open(disk)) {
+            insert(database, 500, KIB);
+            assertThat(new SortedEngine(disk, merges).isShortWith(500 * KIB, 500 * KIB))
+                    .isFalse();
+            assertThat(new SortedEngine(disk, merges).isShortWith(590 * KIB, 590 * KIB))
+                    .isTrue();
+        }
+    }
+
+    @Test
     void aShortDiskGetsEvenATenthBack() {
         try (Database database = open(disk)) {
             insert(database, 400, 10 * KIB);

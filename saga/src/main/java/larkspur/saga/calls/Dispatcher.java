@@ -54,6 +54,7 @@ public final class Dispatcher {
     private final List<Task> arrivals = new ArrayList<>();
     private final long beganMillis;
     private boolean polling;
+    private boolean forwardHeld;
     private boolean failingElsewhere;
 
     public Dispatcher(
@@ -105,6 +106,14 @@ public final class Dispatcher {
             arrivals.add(task);
             store.requestSeal();
         }
+    }
+
+    public boolean hasForwardCallsDue() {
+        return forward.anyDue();
+    }
+
+    public void holdForwardCalls(boolean held) {
+        forwardHeld = held;
     }
 
     public void seal() {
@@ -472,7 +481,7 @@ public final class Dispatcher {
     private @Nullable Permits tryAcquire(Lanes lanes, Task task) {
         Call call = task.call;
         Lane lane = lanes.laneOf(task);
-        if (!store.share().hasRoomForCall(isForward(call))) {
+        if (!store.share().hasRoomForCall(isForward(call)) || (forwardHeld && isForward(call))) {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.
