@@ -12,6 +12,8 @@ And when one of four nodes with 92 of 256 MiB free was killed, its repair made a
 A repair still goes on until the node is short, and so still closed the shop in the second case. That is meant: a third copy of accepted orders comes before new ones. It now leaves twice the
 [margin at which open orders stall](bug-backlog-fills-a-short-disk.md).
 
-**Test.** `FullDiskTest.aJoinerTakesNoStoreThatWouldLeaveItShort`. The repair's margin has none.
+The first version counted the room to merge twice, and a tester showed a drain of two large stores that fitted and never ended. Only what exceeds the node's reserve counts now.
+
+**Tests.** `FullDiskTest.aJoinerTakesNoStoreThatWouldLeaveItShort` and `MergesTest.theRoomToMergeAFurtherStoreCountsOnlyBeyondWhatIsReserved`. The repair's margin has none.
 
 **Cost.** A move that waits is not called off, and holds up other moves from the same node until the disk is grown or the joiner drained. The smallest disk of a shard still fills first, as orders come.
