@@ -172,3 +172,8 @@ and nothing was stuck. The check is there so that no restart moves a stuck order
 
 Two tests in `SagaTest` listened for the error only while they sent new events. A probe now causes it sooner, so they listen from before the restore, and still require exactly one. `BeyondARestoreTest` expected a new order to finish, and to fail at that. It now
 requires the refusal, and expects an open order's case to fail.
+
+## The feed's stand-ins
+
+`FeedTest`'s topic failed every event of a large order as it fails any other. It now refuses one of them and says so, as Kafka does, and the test also requires the others to wait and then arrive in order.
+The stubs of the client's and the load's tests give their errors the API's content type. Nobody else has read these changes.
