@@ -7,8 +7,8 @@ heartbeat brought the map in time.
 could still add the node. Now such a group commits its members again under the new plan (`Assignment.recordPlan`), which bars the old one, and the node is
 `draining` until that is recorded. Test: `MishapsTest.aNodeThatAMoveWasCalledOffToIsNeededUntilTheGroupHasSaidSo`.
 
-**`gone`.** The node that was asked judged by its own map first. Now it asks the directory for the current map, for up to 2 s, before it judges. While the
-directory is silent it can still only go by its own. Test: `MembersTest.aNodeWithAnOldMapDoesNotRefuseAGoneThatWasCarriedOut`. The 503 of a silent directory now says what to do.
+**`gone`.** The node that was asked judged by its own map first. Now it asks the directory for the current map, for up to 8 s, before it judges. While the
+directory is silent it may refuse by its own map, and grants nothing. Test: `MembersTest.aNodeWithAnOldMapDoesNotRefuseAGoneThatWasCarriedOut`. The 503 of a silent directory now says what to do.
 
 **Still open.** A group, the directory included, that has lost its majority goes on only once nodes are started under the old URLs. A forced change of members is a new
 protocol step that the models don't cover, and was not tried. `MembersTest.aGroupThatHasLostTwoNodesCanGoOnWithoutTheirUrls` is expected to fail.

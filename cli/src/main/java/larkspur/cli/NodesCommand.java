@@ -63,11 +63,11 @@ final class NodesCommand {
                     Node %d at %s is %s, and the map has %,d replicas on it.
 
                     A replica that restarts waits to hear from all its peers, since any of them may hold the last copy of
-                    an accepted order. After this, none waits for node %1$d. If another of their disks has been lost or
-                    restored as well, accepted orders may then be lost for good. Node %1$d can never return.
+                    an accepted order. After this, none waits for node %1$d. If another of their disks is lost or restored
+                    before those replicas are rebuilt, accepted orders may then be lost for good. Node %1$d can never return.
 
                     If its disk may still be readable, start the node on that disk instead. If the disk is lost, you
-                    can also start the node at its old address on an empty folder.
+                    can also start the node on an empty folder.
 
                     """, node, Table.text(roll.node(node).path("url")), roll.state(node), roll.holds(node));
             operator.confirm("To go on, type the node's number:", Integer.toString(node));

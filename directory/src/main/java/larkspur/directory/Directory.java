@@ -165,21 +165,18 @@ public final class Directory {
         addresses.hear(node, peer);
     }
 
-    /** Runs the task once this node's map is current, or after two seconds if the directory doesn't answer. */
-    public void refresh(Runnable then) {
-        petitions.submit(Command.newBuilder().setRefresh(true), _ -> then.run());
+    /** Calls back with true once this node's map is current, or with false if the directory doesn't answer. */
+    public void refresh(Consumer<Boolean> callback) {
+        petitions.submit(Command.newBuilder().setRefresh(true), outcome -> callback.accept(outcome instanceof Done));
     }
 
     /** Calls back once, within some seconds. */
     public void submit(Command.Builder command, Consumer<Outcome> callback) {
-        // The directory may be silent because it can't do without that very node, so this node's map is asked first.
-        Optional<String> refusal =
-                command.hasDeclareGone() ? refusalOfGone(command.getDeclareGone()) : Optional.empty();
-        refusal.ifPresentOrElse(
-                reason -> callback.accept(new Refused(reason)), () -> petitions.submit(command, callback));
+        petitions.submit(command, callback);
     }
 
-    private Optional<String> refusalOfGone(int node) {
+    /** Why this node's map speaks against declaring a node gone. The directory may be silent for want of that very node. */
+    public Optional<String> refusalOfGone(int node) {
         Command command = Command.newBuilder().setDeclareGone(node).build();
         return Commands.judge(atlas, command) instanceof Commands.Refused(String reason)
                 ? Optional.of(reason)
@@ -405,12 +402,6 @@ public final class Directory {
                 }
             }
             case VERDICT -> petitions.take(message.getVerdict());
-            case GONE -> {
-                // It takes effect before the leader has judged it, so it is judged here too.
-                if (refusalOfGone(message.getGone()).isEmpty()) {
-                    stores.presumeGone(message.getGone());
-                }
-            }
             case ABANDONED, KIND_NOT_SET -> {}
         }
     }

@@ -16,8 +16,6 @@ final class Petitions {
     private static final Duration RETRY = Duration.ofMillis(500);
     /** Longer than it takes to open a gate, elect a leader and find it. */
     private static final int TRIES = 16;
-    /** Enough for a directory that is at work. */
-    private static final int REFRESH_TRIES = 4;
 
     private final Loop loop;
     private final RandomGenerator random;
@@ -34,7 +32,7 @@ final class Petitions {
 
     void submit(Command.Builder command, Consumer<Outcome> callback) {
         pending.put(command.setId(random.nextLong()).getId(), callback);
-        send(command.build(), command.hasRefresh() ? REFRESH_TRIES : TRIES);
+        send(command.build(), TRIES);
     }
 
     void take(Verdict verdict) {
@@ -47,11 +45,6 @@ final class Petitions {
         if (triesLeft == 0) {
             finish(command.getId(), new Directory.NoAnswer());
         } else if (pending.containsKey(command.getId())) {
-            if (command.hasDeclareGone()) {
-                for (int node : Berths.nodesOf(atlas.berth(Directory.GROUP))) {
-                    courier.send(node, DirectoryMessage.newBuilder().setGone(command.getDeclareGone()));
-                }
-            }
             courier.send(courier.contact(), DirectoryMessage.newBuilder().setCommand(command));
             loop.schedule(RETRY, () -> send(command, triesLeft - 1));
         }

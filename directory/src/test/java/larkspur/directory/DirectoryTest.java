@@ -114,16 +114,23 @@ class DirectoryTest {
     }
 
     @Test
-    void onlyAnOperatorsWordEndsTheWaitForADestroyedNode() {
+    void aNodeThatRestartsWaitsForADestroyedOneUnlessThatWasDeclaredGone() {
         Town town = new Town(1, 3);
         town.destroy(0);
         town.cluster.losePower(1);
         town.cluster.start(1);
         town.run(60);
+        assertThat(town.submit(2, Command.newBuilder().setDeclareGone(0))).isEqualTo(new Directory.NoAnswer());
         assertThat(town.cluster.stores(1).status())
                 .allSatisfy(replica -> assertThat(replica.waitingFor()).containsExactly(0));
+        town.cluster.start(0);
+        town.awaitSettledOn(0, 1, 2);
 
+        town.destroy(0);
         assertThat(town.submit(2, Command.newBuilder().setDeclareGone(0))).isEqualTo(DONE);
+        town.run(2);
+        town.cluster.losePower(1);
+        town.cluster.start(1);
         assertThat(town.awaitCounting()).isLessThan(Duration.ofSeconds(5));
         assertThat(refusal(town.submit(2, Command.newBuilder().setDeclareGone(1))))
                 .contains("might never elect");

@@ -126,13 +126,22 @@ record ClusterView(
         switch (action) {
             case DRAIN -> submit(Command.newBuilder().setDrain(node), callback);
             case RESUME -> submit(Command.newBuilder().setResume(node), callback);
-            // By an old map it could be refused although it has been carried out.
-            case DECLARE_GONE ->
-                directory.refresh(() -> new GoneCheck(directory.atlas(), reports, node)
-                        .run(refusal -> refusal.ifPresentOrElse(
-                                reason -> callback.accept(new Topology.Refused(reason)),
-                                () -> submit(Command.newBuilder().setDeclareGone(node), callback))));
+            // By an old map it could be refused although it has been carried out, or pass for safe when it is not.
+            case DECLARE_GONE -> directory.refresh(mapIsCurrent -> declareGone(node, mapIsCurrent, callback));
         }
+    }
+
+    private void declareGone(int node, boolean mapIsCurrent, Consumer<Topology.Result> callback) {
+        new GoneCheck(directory.atlas(), reports, node).run(doubt -> {
+            Optional<String> refusal = doubt.or(() -> directory.refusalOfGone(node));
+            if (refusal.isPresent()) {
+                callback.accept(new Topology.Refused(refusal.get()));
+            } else if (mapIsCurrent) {
+                submit(Command.newBuilder().setDeclareGone(node), callback);
+            } else {
+                callback.accept(new Topology.NoAnswer());
+            }
+        });
     }
 
     private void submit(Command.Builder command, Consumer<Topology.Result> callback) {

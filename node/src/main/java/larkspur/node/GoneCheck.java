@@ -14,17 +14,24 @@ import larkspur.directory.v1.Seat;
 
 /**
  * What the map can't say about declaring a node gone. A write is on two of three disks, so it outlasts that node only if the
- * group's other disks have lost nothing.
+ * group's other disks have lost nothing. An old backup looks like any restart, and the third node may have missed the write. So
+ * only a replica that is ready is known to be whole: its start gate has heard from all its peers, this node among them.
  */
 record GoneCheck(Atlas atlas, Reports reports, int node) {
+    private static final String REFUSAL =
+            "Node %d may have the last copy of some of %s, since node %d %s. Start node %1$d on"
+                    + " its disk. If that is lost for good, start node %1$d on an empty folder, on any machine, which gives up what only"
+                    + " that disk held.";
+
     /** Asks the node and its peers, and calls back with the reason to refuse, if there is one. */
     void run(Consumer<Optional<String>> callback) {
         if (isGone(node)) {
             callback.accept(Optional.empty());
             return;
         }
+        // The map trails the groups, so any node that it names may be a voter by now.
         List<Berth> berths = atlas.berths().stream()
-                .filter(berth -> berth.getRecorded().getVotersList().contains(node))
+                .filter(berth -> Berths.nodesNeededBy(berth).contains(node))
                 .toList();
         List<Integer> asked = Stream.concat(Stream.of(node), berths.stream().flatMap(this::survivors))
                 .distinct()
@@ -44,30 +51,33 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
         }
         return berths.stream()
                 .flatMap(berth -> survivors(berth)
-                        .flatMap(other -> doubt(berth, answers.getOrDefault(other, Optional.empty())).stream()
-                                .map(doubt ->
-                                        ("Node %d may have the last copy of some of %s, since node %d %s. Start node %1$d on its disk. If that is"
-                                                        + " lost for good, start a node with an empty disk under its URL, which gives up what only that disk held.")
-                                                .formatted(node, Berths.idOf(berth), other, doubt))))
+                        .flatMap(other -> doubt(berth, other, answers.getOrDefault(other, Optional.empty())).stream()
+                                .map(doubt -> REFUSAL.formatted(node, Berths.idOf(berth), other, doubt))))
                 .findFirst();
     }
 
-    private static Optional<String> doubt(Berth berth, Optional<NodeReport> report) {
+    private static Optional<String> doubt(Berth berth, int survivor, Optional<NodeReport> report) {
         if (report.isEmpty()) {
             return Optional.of("doesn't answer");
         }
-        boolean whole = report.get().getReplicasList().stream()
-                .filter(replica ->
-                        replica.getService().equals(berth.getService()) && replica.getShard() == berth.getShard())
-                .anyMatch(replica -> replica.getReady()
-                        || (replica.getCommitIndex() > 0
-                                && !replica.getDamaged()
-                                && !report.get().getRebuilding()));
-        return whole ? Optional.empty() : Optional.of("has lost its own and has not caught up");
+        Optional<NodeReport.Replica> replica = report.get().getReplicasList().stream()
+                .filter(each -> each.getService().equals(berth.getService()) && each.getShard() == berth.getShard())
+                .findAny();
+        boolean ready = replica.filter(NodeReport.Replica::getReady).isPresent();
+        boolean waits = replica.filter(each -> each.getWaitingForCount() > 0).isPresent();
+        if (ready || !(waits || berth.getRecorded().getVotersList().contains(survivor))) {
+            return Optional.empty();
+        }
+        if (report.get().getRebuilding()
+                || replica.filter(NodeReport.Replica::getDamaged).isPresent()) {
+            return Optional.of("has lost its own and has not caught up");
+        }
+        return Optional.of(
+                waits ? "has restarted, and can't tell whether its disk is an old copy" : "has not caught up");
     }
 
     private Stream<Integer> survivors(Berth berth) {
-        return berth.getRecorded().getVotersList().stream().filter(other -> other != node && !isGone(other));
+        return Berths.nodesNeededBy(berth).stream().filter(other -> other != node && !isGone(other));
     }
 
     private boolean isGone(int number) {

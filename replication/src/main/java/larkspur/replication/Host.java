@@ -28,7 +28,7 @@ final class Host {
     /** Reads a snapshot through before it is sent. That takes as long as the store is large, so no chunk may wait behind it. */
     final Worker verifyWorker;
 
-    /** The nodes whose disks an operator has declared gone, also those of which the directory has yet to agree. */
+    /** The nodes whose disks an operator has declared gone. */
     final Set<Integer> gone = new HashSet<>();
 
     boolean gatesHeld;

@@ -51,7 +51,6 @@ public final class RaftStores implements Stores {
     /** What to do for each once its folder is gone. */
     private final Map<GroupId, Runnable> deleting = new HashMap<>();
 
-    private final Set<Integer> goneForGood = new HashSet<>();
     private final List<HandOver> handOvers = new ArrayList<>();
     private List<Integer> awaited = List.of();
     private Screen screen = (_, _) -> true;
@@ -150,12 +149,6 @@ public final class RaftStores implements Stores {
 
     @Override
     public void declareGone(int node) {
-        goneForGood.add(node);
-        presumeGone(node);
-    }
-
-    @Override
-    public void presumeGone(int node) {
         host.gone.add(node);
     }
 
@@ -204,13 +197,12 @@ public final class RaftStores implements Stores {
                     .formatted(from, message.getVersion(), GroupCommit.WIRE_VERSION));
         }
         Replica replica = byName.get(message.getStore());
-        if (from == host.machine.node() || goneForGood.contains(from)) {
+        if (from == host.machine.node() || host.gone.contains(from)) {
             return;
         }
         if ((message.hasAsk() || message.hasAnswer()) && !screen.admits(from, message.getStamp())) {
             return;
         }
-        host.gone.remove(from);
         if (replica == null) {
             Membership members = recorded.get(message.getStore());
             if (members != null && message.hasAsk()) {

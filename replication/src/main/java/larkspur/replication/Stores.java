@@ -21,9 +21,6 @@ public interface Stores {
     /** Takes an operator's word that a node's disk is gone for good. No replica waits for that node, or hears it, again. */
     void declareGone(int node);
 
-    /** The same word, while it may yet be refused. No replica waits for that node, until it is heard from. */
-    void presumeGone(int node);
-
     /** While the node warms up its replicas vote, but lead only if no warm peer can. */
     void setWarmingUp(boolean cold);
 

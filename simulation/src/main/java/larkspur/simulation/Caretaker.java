@@ -216,14 +216,12 @@ final class Caretaker {
         return loop.nanoTime() - allLedAtNanos > LONG_WITHOUT_LEADER.toNanos();
     }
 
-    /** The word that it is gone has opened the directory's gates, and that has not given the directory a leader. */
-    private boolean isNeededByDirectory(int node) {
+    private boolean isDirectoryLongLeaderless() {
         return isLongLeaderless()
                 && fleet.inService().stream()
                         .flatMap(other -> fleet.replicas(other).stream())
                         .filter(replica -> replica.id().equals(Directory.GROUP))
-                        .allMatch(replica -> replica.leadership() == null
-                                && !replica.waitingFor().contains(node));
+                        .allMatch(replica -> replica.leadership() == null);
     }
 
     private void act(int node, Topology.Action action, int through) {
@@ -237,7 +235,7 @@ final class Caretaker {
                     story.tell(action + " of node " + node + ": " + result);
                     story.count(action + " answered " + result.getClass().getSimpleName(), 1);
                     boolean hopeless =
-                            result instanceof Topology.NoAnswer && wish == Wish.GONE && isNeededByDirectory(node);
+                            result instanceof Topology.NoAnswer && wish == Wish.GONE && isDirectoryLongLeaderless();
                     if ((result instanceof Topology.Refused || hopeless) && wishFor(node) == wish) {
                         loop.execute(() -> giveUp(node, action));
                     }

@@ -65,9 +65,6 @@ class MembersTest {
 
     /** Nothing on a disk shows that it is an old copy, and the one node that could tell is the one that is given up. */
     @Test
-    @ExpectedToFail(
-            value = "a peer on an old backup passes for one that has only restarted",
-            withExceptions = AssertionError.class)
     void theOnlyHolderOfSomeOrdersIsNotDeclaredGoneWhileAPeerRunsOnAnOldBackup() {
         Shop.run(shop -> {
             SimulatedCluster cluster = shop.world.fleet.cluster();
@@ -80,6 +77,44 @@ class MembersTest {
             shop.idle(10);
             assertThat(gone(shop, 2, 0)).isInstanceOf(Topology.Refused.class);
             cluster.start(0);
+        });
+    }
+
+    /** The node that stayed up can't vouch for the orders that were accepted while it was paused. */
+    @Test
+    void norWhileAPeerHasLostItsLogAndTheThirdHasStayedUp() {
+        Shop.run(shop -> {
+            SimulatedCluster cluster = shop.world.fleet.cluster();
+            cluster.process(2).pause();
+            shop.place(6);
+            List.of(0, 1).forEach(cluster::kill);
+            cluster.disk(1).delete("log");
+            cluster.start(1);
+            cluster.process(2).resume();
+            shop.idle(10);
+            assertThat(gone(shop, 2, 0).toString()).contains("node 1 has restarted");
+            cluster.start(0);
+        });
+    }
+
+    @Test
+    void aLostNodeThatAPeerWaitsForIsGoneOnceAnEmptyOneHasStoodInForIt() {
+        Shop.run(shop -> {
+            Fleet fleet = shop.world.fleet;
+            List<Exchange> placed = shop.place(6);
+            fleet.retire(0);
+            fleet.cluster().kill(1);
+            fleet.cluster().start(1);
+            shop.idle(10);
+            assertThat(gone(shop, 2, 0).toString()).contains("empty folder");
+            fleet.rebuild(0);
+            shop.awaitNodes();
+            fleet.retire(0);
+            shop.idle(3);
+            assertThat(gone(shop, 2, 0)).isEqualTo(new Topology.Done());
+            assertThat(shop.read(placed)).hasSize(6);
+            shop.world.caretaker.wish(0, Caretaker.Wish.GONE);
+            shop.world.caretaker.addLike(fleet.profile(1));
         });
     }
 

@@ -21,11 +21,6 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
-    public void presumeGone(int node) {
-        real.presumeGone(node);
-    }
-
-    @Override
     public void setWarmingUp(boolean cold) {
         real.setWarmingUp(cold);
     }
