@@ -79,7 +79,7 @@ public final class Directory {
         this.addresses = new Addresses(self.loop(), atlas);
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
         this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, vetting::stamp, this::heartbeat);
-        this.petitions = new Petitions(self.loop(), self.random(), atlas, courier);
+        this.petitions = new Petitions(self.loop(), self.random(), courier);
         this.inquiry = new Inquiry(
                 self.loop(),
                 atlas,

@@ -19,14 +19,12 @@ final class Petitions {
 
     private final Loop loop;
     private final RandomGenerator random;
-    private final Atlas atlas;
     private final Courier courier;
     private final Map<Long, Consumer<Outcome>> pending = new HashMap<>();
 
-    Petitions(Loop loop, RandomGenerator random, Atlas atlas, Courier courier) {
+    Petitions(Loop loop, RandomGenerator random, Courier courier) {
         this.loop = loop;
         this.random = random;
-        this.atlas = atlas;
         this.courier = courier;
     }
 

@@ -18,11 +18,6 @@ import larkspur.directory.v1.Seat;
  * only a replica that is ready is known to be whole: its start gate has heard from all its peers, this node among them.
  */
 record GoneCheck(Atlas atlas, Reports reports, int node) {
-    private static final String REFUSAL =
-            "Node %d may have the last copy of some of %s, since node %d %s. Start node %1$d on"
-                    + " its disk. If that is lost for good, start node %1$d on an empty folder, on any machine, which gives up what only"
-                    + " that disk held.";
-
     /** Asks the node and its peers, and calls back with the reason to refuse, if there is one. */
     void run(Consumer<Optional<String>> callback) {
         if (isGone(node)) {
@@ -52,8 +47,14 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
         return berths.stream()
                 .flatMap(berth -> survivors(berth)
                         .flatMap(other -> doubt(berth, other, answers.getOrDefault(other, Optional.empty())).stream()
-                                .map(doubt -> REFUSAL.formatted(node, Berths.idOf(berth), other, doubt))))
+                                .map(doubt -> refusal(berth, other, doubt))))
                 .findFirst();
+    }
+
+    private String refusal(Berth berth, int survivor, String doubt) {
+        return ("Node %d may have the last copy of some of %s, since node %d %s. Start node %1$d on its disk. If that is lost for"
+                        + " good, start node %1$d on an empty folder, on any machine, which gives up what only that disk held.")
+                .formatted(node, Berths.idOf(berth), survivor, doubt);
     }
 
     private static Optional<String> doubt(Berth berth, int survivor, Optional<NodeReport> report) {

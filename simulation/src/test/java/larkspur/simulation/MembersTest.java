@@ -82,13 +82,14 @@ class MembersTest {
 
     /** The node that stayed up can't vouch for the orders that were accepted while it was paused. */
     @Test
-    void norWhileAPeerHasLostItsLogAndTheThirdHasStayedUp() {
+    void norIfTheThirdNodeHasStayedUp() {
         Shop.run(shop -> {
             SimulatedCluster cluster = shop.world.fleet.cluster();
+            SimulatedDisk old = cluster.disk(1).backUp();
             cluster.process(2).pause();
             shop.place(6);
             List.of(0, 1).forEach(cluster::kill);
-            cluster.disk(1).delete("log");
+            cluster.disk(1).restore(old);
             cluster.start(1);
             cluster.process(2).resume();
             shop.idle(10);
