@@ -32,11 +32,6 @@ public final class Directory {
 
     static final int HEARTBEATS_IN_TOUCH = 5;
 
-    static final String NO_CLUSTER =
-            "This node's data folder belongs to no cluster, and no node of one has answered. If the"
-                    + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
-                    + " cluster, run `larkspur init` on one founder's folder, once.";
-
     /** How a command ended. */
     public sealed interface Outcome {}
 
@@ -54,7 +49,7 @@ public final class Directory {
     private final Atlas atlas;
     private final Vetting vetting;
     private final Addresses addresses;
-    private final Rebuilding rebuilding;
+    private boolean rebuilding;
     private final Courier courier;
     private final Petitions petitions;
     private final Inquiry inquiry;
@@ -75,26 +70,26 @@ public final class Directory {
         News stored = MapFile.load(self.disk());
         atlas.identify(stored.getCluster());
         atlas.apply(stored);
-        this.rebuilding = new Rebuilding(self.disk(), !atlas.hasCluster());
+        if (!atlas.hasCluster()) {
+            Mark.rebuilding(self.disk()).set();
+        }
+        this.rebuilding = Mark.rebuilding(self.disk()).isSet();
         this.addresses = new Addresses(self.loop(), atlas);
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
-        this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, vetting::stamp, this::heartbeat);
+        this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
         this.petitions = new Petitions(self.loop(), self.random(), courier);
-        this.inquiry = new Inquiry(
-                self.loop(),
-                atlas,
-                courier,
-                vetting,
-                stores,
-                self.node(),
-                () -> atlas.identify(ClusterId.load(self.disk())));
+        this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores);
+    }
+
+    private Stamp stamp() {
+        return vetting.stamp().toBuilder().setOnHold(inquiry.isHolding()).build();
     }
 
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
         stores.screenGates(
-                () -> vetting.stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
+                () -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
         inquiry.start();
         follow(atlas.seats(), atlas.berths());
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
@@ -113,9 +108,10 @@ public final class Directory {
 
     /** Why this node lacks replicas that it should hold, or can't know that it doesn't. */
     public Optional<String> doubt() {
-        if (!atlas.hasCluster()) {
-            return Optional.of(NO_CLUSTER);
-        }
+        return inquiry.doubt().or(this::doubtOffHold);
+    }
+
+    private Optional<String> doubtOffHold() {
         List<GroupId> lost = stores.status().stream()
                 .filter(replica -> atlas.berth(replica.id()).getStarted()
                         && replica.commitIndex() == 0
@@ -142,7 +138,7 @@ public final class Directory {
 
     /** Whether it began on an empty folder, and may still lack what it once acknowledged. */
     public boolean isRebuilding() {
-        return rebuilding.isMarked();
+        return rebuilding;
     }
 
     /** Whether another node of its cluster has answered or called within the last few heartbeats. */
@@ -205,6 +201,7 @@ public final class Directory {
                 || news.getErasCount() > 0
                 || news.getSeatsCount() > 0
                 || changed.stream().anyMatch(this::concernsThisNode)) {
+            inquiry.markFolder();
             MapFile.save(self.disk(), atlas.since(0));
         }
         follow(news.getSeatsList(), changed);
@@ -267,8 +264,9 @@ public final class Directory {
                 .setProfile(self.profile())
                 .setShortOfDisk(self.shortOfDisk().getAsBoolean());
         List<Stores.ReplicaStatus> replicas = stores.status();
-        if (isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
-            rebuilding.end();
+        if (rebuilding && isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
+            rebuilding = false;
+            Mark.rebuilding(self.disk()).clear();
         }
         for (Stores.ReplicaStatus replica : replicas) {
             Berth berth = atlas.berth(replica.id());
@@ -305,7 +303,7 @@ public final class Directory {
                                 ? message.getVerdict().getNews()
                                 : message.getBriefing().getNews())) {
             vetting.confirmBy(stamp);
-            inquiry.review();
+            inquiry.hear(from, stamp);
             act(from, stamp.getVersion(), message);
         }
     }
@@ -359,7 +357,10 @@ public final class Directory {
                 return false;
             }
         }
-        adopt(news);
+        // From a node that has lost its map, the founding one would pass for that of a new cluster.
+        if (news.getVersion() > 0 || !stamp.getOnHold()) {
+            adopt(news);
+        }
         return true;
     }
 

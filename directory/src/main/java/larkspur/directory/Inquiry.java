@@ -1,15 +1,25 @@
 package larkspur.directory;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
-import larkspur.platform.Loop;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Stamp;
 import larkspur.replication.Stores;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What a node does on a folder that belongs to no cluster: it asks for the map, and its replicas take no part until it has one.
- * Their start gates ask only the node's own trio. If all of those have empty disks, they would found their groups again.
+ * What a node does on a folder without a map: it asks for one, and is <i>on hold</i> until that one is safe to go by. Its replicas
+ * answer meanwhile, but take no part.
+ *
+ * <p>The map may be from a node that was long away, and name groups that have since moved. Two nodes that had left such a group
+ * and forgotten it would make a majority there, and serve its old state. So the hold ends when a working directory has given
+ * the node its map, or when none of the node's peers is on hold too. Otherwise only an operator can tell that the group did not move.
  */
 final class Inquiry {
     private static final Logger LOG = LoggerFactory.getLogger(Inquiry.class);
@@ -20,70 +30,163 @@ final class Inquiry {
 
     private static final int STEPS_BETWEEN_WARNINGS = 240;
     private static final int STEPS_BETWEEN_LOOKS = 4;
-    private static final int FIRST_WARNING_STEP = 8;
+    private static final int FIRST_WARNING_STEP = 2 * STEPS_UNCONFIRMED;
 
-    private final Loop loop;
+    /** An operator makes this in the mark's folder. */
+    private static final String RELEASE = "release";
+
+    private static final String NO_CLUSTER =
+            "This node's data folder belongs to no cluster, and no node of one has answered. If the"
+                    + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
+                    + " cluster, run `larkspur init` on one founder's folder, once.";
+
+    private static final String ON_HOLD = "This node began with no map, and takes no part: no directory answers, and nodes %s are"
+            + " silent or began on empty folders too. Start the cluster's other nodes, or put the folders back. If two disks of a"
+            + " shard are lost for good, see \"Two disks are lost\" in docs/runbook.md.";
+
+    private final Resident self;
     private final Atlas atlas;
     private final Courier courier;
+    private final Petitions petitions;
     private final Vetting vetting;
     private final Stores stores;
-    private final int self;
-    private final Runnable lookAtFolder;
+    private final Mark mark;
+    private final boolean mapWasLost;
+    private final Set<Integer> heardOffHold = new HashSet<>();
     private boolean holding;
+    private boolean refreshing;
+    /** By the directory or by an operator. */
+    private boolean released;
+
     private long steps;
     private int stepsWithMap;
 
-    /** @param lookAtFolder takes the id that {@code larkspur init} may have put there */
-    Inquiry(Loop loop, Atlas atlas, Courier courier, Vetting vetting, Stores stores, int self, Runnable lookAtFolder) {
-        this.loop = loop;
+    Inquiry(Resident self, Atlas atlas, Courier courier, Petitions petitions, Vetting vetting, Stores stores) {
+        this.self = self;
         this.atlas = atlas;
         this.courier = courier;
+        this.petitions = petitions;
         this.vetting = vetting;
         this.stores = stores;
-        this.self = self;
-        this.lookAtFolder = lookAtFolder;
+        this.mark = Mark.onHold(self.disk());
+        this.mapWasLost = MapFile.isLost(self.disk());
+        this.holding = !atlas.hasCluster() || mapWasLost || mark.isSet();
     }
 
     /** Call it before the replicas are placed. */
     void start() {
-        holding = !atlas.hasCluster();
         if (holding) {
             stores.holdGates(true);
-            loop.execute(this::step);
+            self.loop().execute(this::step);
         }
     }
 
-    /** Call it after taking any news. Version 0 is the map of a cluster that is only now being founded. */
-    void review() {
-        if (holding
-                && atlas.hasCluster()
-                && (atlas.version() == 0 || vetting.isConfirmed() || stepsWithMap >= STEPS_UNCONFIRMED)) {
+    boolean isHolding() {
+        return holding;
+    }
+
+    /** Why the node's replicas take no part, if they don't. */
+    Optional<String> doubt() {
+        if (!atlas.hasCluster()) {
+            return Optional.of(NO_CLUSTER);
+        }
+        List<Integer> peers = holding ? peersInDoubt() : List.of();
+        return peers.isEmpty() ? Optional.empty() : Optional.of(ON_HOLD.formatted(peers));
+    }
+
+    /** Call it before a map is saved, or a restart would end the hold. */
+    void markFolder() {
+        if (holding) {
+            mark.set();
+        }
+    }
+
+    /** Takes the stamp of a node whose map is not apart from this one's, after any news that came with it. */
+    void hear(int node, Stamp stamp) {
+        if (holding) {
+            if (stamp.getOnHold()) {
+                heardOffHold.remove(node);
+            } else {
+                heardOffHold.add(node);
+            }
+            review();
+        }
+    }
+
+    private void review() {
+        if (holding && atlas.hasCluster() && isMapSafe()) {
             holding = false;
+            mark.clear();
             stores.holdGates(false);
         }
     }
 
+    private boolean isMapSafe() {
+        boolean beingFounded = atlas.version() == 0 && !mapWasLost;
+        return released
+                || beingFounded
+                || ((vetting.isConfirmed() || stepsWithMap >= STEPS_UNCONFIRMED)
+                        && peersInDoubt().isEmpty());
+    }
+
+    /** Those that vote in a group with this node, and are not known to be off hold. */
+    private List<Integer> peersInDoubt() {
+        return atlas.berths().stream()
+                .map(berth -> berth.getRecorded().getVotersList())
+                .filter(voters -> voters.contains(self.node()))
+                .flatMap(List::stream)
+                .filter(node ->
+                        node != self.node() && !heardOffHold.contains(node) && atlas.stateOf(node) != Seat.State.GONE)
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     private void step() {
-        if (atlas.hasCluster()) {
-            stepsWithMap++;
-        } else if (steps % STEPS_BETWEEN_LOOKS == 0) {
-            lookAtFolder.run();
+        if (holding && steps % STEPS_BETWEEN_LOOKS == 0) {
+            lookAtFolder();
         }
         review();
         if (!holding) {
             return;
         }
-        if (steps++ % STEPS_BETWEEN_WARNINGS == FIRST_WARNING_STEP && !atlas.hasCluster()) {
-            LOG.warn(Directory.NO_CLUSTER);
+        if (steps++ % STEPS_BETWEEN_WARNINGS == FIRST_WARNING_STEP) {
+            doubt().ifPresent(LOG::warn);
+        }
+        if (atlas.hasCluster()) {
+            stepsWithMap++;
+            peersInDoubt().forEach(courier::ask);
+            askDirectory();
         }
         // The directory's first node, and founders that lie far apart, which seldom share a fate.
         int founders = atlas.founding().founders().size();
         IntStream.concat(
                         IntStream.of(0),
                         IntStream.rangeClosed(1, MOST_ASKED)
-                                .map(turn -> (self + turn * founders / (MOST_ASKED + 1)) % founders))
-                .filter(node -> node != self)
+                                .map(turn -> (self.node() + turn * founders / (MOST_ASKED + 1)) % founders))
+                .filter(node -> node != self.node())
                 .forEach(courier::ask);
-        loop.schedule(STEP, this::step);
+        self.loop().schedule(STEP, this::step);
+    }
+
+    /** Takes the id that {@code larkspur init} may have put there, or an operator's word. */
+    private void lookAtFolder() {
+        if (!atlas.hasCluster()) {
+            atlas.identify(ClusterId.load(self.disk()));
+        } else if (mark.has(RELEASE)) {
+            LOG.warn("An operator has ended this node's hold");
+            released = true;
+        }
+    }
+
+    private void askDirectory() {
+        if (!refreshing) {
+            refreshing = true;
+            petitions.submit(Command.newBuilder().setRefresh(true), outcome -> {
+                refreshing = false;
+                released |= outcome instanceof Directory.Done;
+                review();
+            });
+        }
     }
 }

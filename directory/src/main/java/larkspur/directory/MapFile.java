@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import larkspur.directory.v1.News;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
@@ -28,6 +29,14 @@ public final class MapFile {
         save(disk, News.newBuilder().setCluster(cluster).build());
     }
 
+    /** Saves the map that a node was given on joining. If the folder had none, the node then starts on hold. */
+    public static void saveWelcome(Disk disk, News map) {
+        if (read(disk).isEmpty()) {
+            Mark.onHold(disk).set();
+        }
+        save(disk, map);
+    }
+
     /** Durable on return. It does nothing if a later map is there. */
     public static void save(Disk disk, News map) {
         write(disk, map);
@@ -41,7 +50,9 @@ public final class MapFile {
         String name = String.format(Locale.ROOT, "%019d", map.getVersion());
         disk.delete(DRAFT);
         List<String> earlier = disk.list(FOLDER);
-        if (!earlier.isEmpty() && versionOf(earlier.getLast()) >= map.getVersion()) {
+        if (!earlier.isEmpty()
+                && versionOf(earlier.getLast()) >= map.getVersion()
+                && read(disk).filter(sound -> sound.getVersion() >= map.getVersion()).isPresent()) {
             return;
         }
         byte[] body = ByteString.copyFrom(new byte[] {FORMAT})
@@ -56,8 +67,9 @@ public final class MapFile {
                             .flip());
             file.sync();
         }
+        disk.delete(FOLDER + "/" + name);
         disk.rename(DRAFT, FOLDER + "/" + name);
-        earlier.forEach(old -> disk.delete(FOLDER + "/" + old));
+        earlier.stream().filter(old -> !old.equals(name)).forEach(old -> disk.delete(FOLDER + "/" + old));
     }
 
     /** An earlier release wrote it in the digits of the machine's language. */
@@ -67,7 +79,7 @@ public final class MapFile {
 
     /** The folder's map, with the folder's id. Without a sound file the node has the founding map, as after the loss of its disk. */
     public static News load(Disk disk) {
-        News map = read(disk);
+        News map = read(disk).orElse(News.getDefaultInstance());
         String id = ClusterId.load(disk);
         if (!ClusterId.agree(id, map.getCluster())) {
             throw new StorageFailure(
@@ -81,7 +93,13 @@ public final class MapFile {
         return map.toBuilder().setCluster(id).build();
     }
 
-    private static News read(Disk disk) {
+    /** Whether the folder has had a map, and can't read it. */
+    static boolean isLost(Disk disk) {
+        return read(disk).isEmpty() && !disk.list(FOLDER).isEmpty();
+    }
+
+    /** A bad file stays until a map replaces it. The error may pass, and without the file the folder would look newly founded. */
+    private static Optional<News> read(Disk disk) {
         disk.delete(DRAFT);
         for (String name : disk.list(FOLDER).reversed()) {
             byte[] bytes;
@@ -92,12 +110,11 @@ public final class MapFile {
             }
             byte[] body = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
             if (body.length > 0 && ByteBuffer.wrap(bytes).getInt() == Checksum.of(body)) {
-                return parse(body[0], ByteString.copyFrom(body).substring(1));
+                return Optional.of(parse(body[0], ByteString.copyFrom(body).substring(1)));
             }
-            LOG.error("The file {}/{} is damaged. The map will come from other nodes", FOLDER, name);
-            disk.delete(FOLDER + "/" + name);
+            LOG.error("The file {}/{} is damaged or can't be read. The map will come from other nodes", FOLDER, name);
         }
-        return News.getDefaultInstance();
+        return Optional.empty();
     }
 
     private static News parse(byte format, ByteString body) {

@@ -44,6 +44,7 @@ class IdentityTest {
         }
         town.restore(backup);
         FOUNDERS.forEach(town.cluster::start);
+        town.release(1);
         town.awaitSettledOn(0, 1, 2);
     }
 
@@ -56,6 +57,88 @@ class IdentityTest {
         town.run(120);
         assertNoneTakesPart(town, FOUNDERS);
         town.awaitCounting();
+    }
+
+    /** Node 0 is dead while the cluster moves, and so keeps its replicas and the founding places. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norDoTwoOfThemWithOneThatMissedTheMove(boolean othersAreDown) {
+        Town town = new Town(1, 3);
+        town.run(5);
+        town.cluster.kill(0);
+        town.run(5);
+        List<Integer> joiners = List.of(3, 4, 5);
+        joiners.forEach(node -> town.join(1, node));
+        FOUNDERS.forEach(node -> DirectoryTest.drain(town, 1, node));
+        town.awaitSettledOn(3, 4, 5);
+        List.of(1, 2).forEach(town::destroy);
+        joiners.stream().filter(_ -> othersAreDown).forEach(town.cluster::kill);
+        for (int start = 0; start < 2; start++) {
+            FOUNDERS.forEach(town.cluster::kill);
+            FOUNDERS.forEach(town.cluster::start);
+            town.run(60);
+            assertNoneTakesPart(town, List.of(1, 2));
+        }
+        joiners.forEach(town.cluster::kill);
+        joiners.forEach(town.cluster::start);
+        town.awaitSettledOn(3, 4, 5);
+        assertThat(town.stopped).isEmpty();
+    }
+
+    @Test
+    void twoEmptyDisksOfThreeGoOnFromTheThirdOnAnOperatorsWord() {
+        Town town = new Town(1, 3);
+        town.run(5);
+        FOUNDERS.forEach(town.cluster::kill);
+        town.restore(town.backUp(0));
+        List.of(1, 2).forEach(town::destroy);
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(60);
+        assertThat(town.directory(1).doubt())
+                .hasValueSatisfying(doubt -> assertThat(doubt).contains("nodes [2]", "Two disks are lost"));
+        town.release(1);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void drainedFoundersThatCanNotReadTheirMapsServeNoSecondCluster(boolean errorPasses) {
+        Town town = DirectoryTest.movedHouse(new Town(1, 3));
+        town.run(15);
+        for (int node : FOUNDERS) {
+            town.cluster.kill(node);
+            SimulatedDisk disk = town.cluster.disk(node);
+            disk.makeUnreadable("map/" + disk.list("map").getFirst());
+            MapFile.load(disk);
+            if (errorPasses) {
+                disk.makeAllReadable();
+            }
+        }
+        town.run(5);
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(60);
+        assertNoneTakesPart(town, FOUNDERS);
+        assertThat(town.atlas(0).seats()).hasSize(errorPasses ? 6 : 3);
+        town.awaitCounting();
+    }
+
+    @Test
+    void theOthersGoOnWithTheDirectorysTrioAfterItHasOnceBootedWithoutItsDisks() {
+        Town town = new Town(1, 6);
+        town.run(5);
+        FOUNDERS.forEach(town.cluster::kill);
+        Map<Integer, SimulatedDisk> unmounted = town.backUp(0, 1, 2);
+        FOUNDERS.forEach(town::destroy);
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(30);
+        IntStream.range(0, 6).forEach(town.cluster::kill);
+        unmounted.forEach((node, disk) -> town.cluster.disk(node).restore(disk));
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(10);
+        List.of(3, 4, 5).forEach(town.cluster::start);
+        town.run(30);
+        assertThat(town.stopped).isEmpty();
+        town.awaitSettledOn(0, 1, 2, 3, 4, 5);
     }
 
     @Test

@@ -149,13 +149,18 @@ final class Town {
     void join(int via, int node) {
         assertThat(submit(via, Command.newBuilder().setJoin(profile(node)))).isEqualTo(new Directory.Done());
         assertThat(atlas(via).seatAt("node" + node).orElseThrow().getNode()).isEqualTo(node);
-        MapFile.save(cluster.disk(node), atlas(via).since(0));
+        MapFile.saveWelcome(cluster.disk(node), atlas(via).since(0));
         cluster.start(node);
     }
 
     void destroy(int node) {
         cluster.kill(node);
         cluster.disk(node).wipe();
+    }
+
+    /** An operator's word that the node may take part, although a peer has lost its disk too. */
+    void release(int node) {
+        cluster.disk(node).open("on-hold/release").close();
     }
 
     Map<Integer, SimulatedDisk> backUp(Integer... nodes) {

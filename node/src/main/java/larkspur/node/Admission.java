@@ -15,6 +15,7 @@ record Admission(Applicant applicant, Welcome welcome, Trust trust) {
     /** The member's map, unless it may be a leftover of a restore that would replace this folder's. */
     Optional<News> map() {
         return Optional.of(welcome.getMap())
+                .filter(map -> map.getVersion() > 0)
                 .filter(_ ->
                         welcome.getConfirmed() || applicant.history().cluster().equals(ClusterId.NONE));
     }

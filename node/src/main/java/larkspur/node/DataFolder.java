@@ -22,7 +22,7 @@ import larkspur.storage.FileDisk;
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|storage\\.lock|log|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|storage\\.lock|log|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
 

@@ -155,7 +155,7 @@ final class NodeProcess {
                 room::isShortWith);
         room.reserve(folder::reservedBytes);
         Stores stores = folder.stores();
-        admission.flatMap(Admission::map).ifPresent(map -> MapFile.save(folder.disk(), map));
+        admission.flatMap(Admission::map).ifPresent(map -> MapFile.saveWelcome(folder.disk(), map));
         ListConfirmation list = new ListConfirmation(
                 loop,
                 network,

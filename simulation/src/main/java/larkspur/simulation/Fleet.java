@@ -290,7 +290,7 @@ final class Fleet {
                         ? null
                         : message);
         if (host.welcome.getVersion() > 0) {
-            MapFile.save(cluster.disk(node), host.welcome);
+            MapFile.saveWelcome(cluster.disk(node), host.welcome);
         }
         host.node = Node.start(
                 new NodeSettings(
