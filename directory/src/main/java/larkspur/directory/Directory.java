@@ -21,6 +21,7 @@ import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
+import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class Directory {
     private final Courier courier;
     private final Petitions petitions;
     private final Inquiry inquiry;
+    private final ColdStarts coldStarts;
     private BiFunction<GroupId, Store, Store.Leader> onLeading = (group, _) -> {
         throw new IllegalStateException(group + " was opened before the start");
     };
@@ -79,6 +81,7 @@ public final class Directory {
         this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
         this.petitions = new Petitions(self.loop(), self.random(), courier);
         this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores);
+        this.coldStarts = new ColdStarts(atlas, stores);
     }
 
     private Stamp stamp() {
@@ -88,8 +91,7 @@ public final class Directory {
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
-        stores.screenGates(
-                () -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
+        stores.screenGates(() -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
         inquiry.start();
         follow(atlas.seats(), atlas.berths());
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
@@ -179,9 +181,17 @@ public final class Directory {
                 : Optional.empty();
     }
 
-    private void adopt(News news) {
+    /** Takes the whole map of a confirmed node, which this one got on joining. Call it after the start. */
+    public void takeWelcome(News map) {
+        adopt(map);
+    }
 
+    private void adopt(News news) {
         History history = atlas.history();
+        if (news.getVersion() > history.version() && coldStarts.contradict(news)) {
+            abandoned.accept(history.conflictWith(news.getCluster()));
+            return;
+        }
         // Any node may be the one that gives the map to a trio with empty disks.
         boolean anyStarted = news.getBerthsList().stream()
                 .anyMatch(berth ->
@@ -227,10 +237,13 @@ public final class Directory {
         for (Berth berth : berths) {
             GroupId group = Berths.idOf(berth);
             stores.place(
-                    group,
-                    Berths.assignmentOf(berth),
-                    store -> group.equals(GROUP) ? lead(store) : onLeading.apply(group, store));
+                    group, Berths.assignmentOf(berth), store -> group.equals(GROUP) ? lead(store) : lead(group, store));
         }
+    }
+
+    private Store.Leader lead(GroupId group, Store store) {
+        coldStarts.lead(group, store);
+        return onLeading.apply(group, store);
     }
 
     private Store.Leader lead(Store store) {
@@ -271,13 +284,17 @@ public final class Directory {
         for (Stores.ReplicaStatus replica : replicas) {
             Berth berth = atlas.berth(replica.id());
             boolean started = replica.commitIndex() > 0 && !replica.id().equals(GROUP);
-            if (Memberships.isLater(replica.members(), berth.getRecorded()) || (started && !berth.getStarted())) {
-                heartbeat
+            Optional<LogPosition> coldStart = coldStarts.unrecorded(berth);
+            if (Memberships.isLater(replica.members(), berth.getRecorded())
+                    || (started && !berth.getStarted())
+                    || coldStart.isPresent()) {
+                Heartbeat.Report.Builder report = heartbeat
                         .addReportsBuilder()
                         .setService(replica.id().name())
                         .setShard(replica.id().shard())
                         .setCommitted(replica.members())
                         .setStarted(started);
+                coldStart.ifPresent(report::setColdStart);
             }
         }
         return heartbeat.build();

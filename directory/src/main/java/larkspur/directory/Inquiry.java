@@ -40,9 +40,10 @@ final class Inquiry {
                     + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
                     + " cluster, run `larkspur init` on one founder's folder, once.";
 
-    private static final String ON_HOLD = "This node began with no map, and takes no part: no directory answers, and nodes %s are"
-            + " silent or began on empty folders too. Start the cluster's other nodes, or put the folders back. If two disks of a"
-            + " shard are lost for good, see \"Two disks are lost\" in docs/runbook.md.";
+    private static final String ON_HOLD =
+            "This node began with no map, and takes no part: no directory answers, and nodes %s are"
+                    + " silent or began on empty folders too. Start the cluster's other nodes, or put the folders back. If two disks of a"
+                    + " shard are lost for good, see \"Two disks are lost\" in docs/runbook.md.";
 
     private final Resident self;
     private final Atlas atlas;

@@ -101,6 +101,9 @@ final class Keeper implements Store.Leader {
             if (Memberships.isLater(report.getCommitted(), berth.getRecorded())) {
                 reported.setRecorded(report.getCommitted());
             }
+            if (report.hasColdStart() && !berth.getColdStartsList().contains(report.getColdStart())) {
+                reported.addColdStarts(report.getColdStart());
+            }
             if (!reported.build().equals(berth)) {
                 ledger.put(reported);
             }

@@ -29,12 +29,12 @@ public final class MapFile {
         save(disk, News.newBuilder().setCluster(cluster).build());
     }
 
-    /** Saves the map that a node was given on joining. If the folder had none, the node then starts on hold. */
+    /** Gives a folder without a map the one that its node got on joining. The node then starts on hold. */
     public static void saveWelcome(Disk disk, News map) {
         if (read(disk).isEmpty()) {
             Mark.onHold(disk).set();
+            save(disk, map);
         }
-        save(disk, map);
     }
 
     /** Durable on return. It does nothing if a later map is there. */
@@ -52,7 +52,9 @@ public final class MapFile {
         List<String> earlier = disk.list(FOLDER);
         if (!earlier.isEmpty()
                 && versionOf(earlier.getLast()) >= map.getVersion()
-                && read(disk).filter(sound -> sound.getVersion() >= map.getVersion()).isPresent()) {
+                && read(disk)
+                        .filter(sound -> sound.getVersion() >= map.getVersion())
+                        .isPresent()) {
             return;
         }
         byte[] body = ByteString.copyFrom(new byte[] {FORMAT})

@@ -13,7 +13,6 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are empty, of another cluster, or left out of a restore. */
 class IdentityTest {
@@ -242,14 +241,19 @@ class IdentityTest {
         assertThat(town.stopped).containsOnlyKeys(3);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a folder is known by its map, and the two backups have the same one",
-            withExceptions = AssertionError.class)
-    void aLaterBackupOfOneNodeIsRefusedAfterAllWereRestoredFromAnEarlierOne() {
+    /** The two backups have the same map. An election between them uses the term that would otherwise follow the restore. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void aLaterBackupOfOneNodeIsRefusedAfterAllWereRestoredFromAnEarlierOne(int restartsBetween) {
         Town town = new Town(1, 3);
         town.run(10);
         Map<Integer, SimulatedDisk> monday = town.backUp(0, 1, 2);
+        for (int node = 0; node < restartsBetween; node++) {
+            town.cluster.kill(node);
+            town.run(3);
+            town.cluster.start(node);
+            town.awaitSettledOn(0, 1, 2);
+        }
         town.run(30);
         SimulatedDisk tuesday = town.cluster.disk(2).backUp();
         town.restore(monday);
@@ -257,9 +261,18 @@ class IdentityTest {
         town.awaitSettledOn(0, 1, 2);
         town.cluster.kill(2);
         town.cluster.disk(2).restore(tuesday);
+        for (int start = 0; start < 2; start++) {
+            town.cluster.start(2);
+            town.run(30);
+            assertThat(town.stopped).containsOnlyKeys(2);
+            town.stopped.clear();
+            town.awaitCounting();
+        }
+
+        town.cluster.disk(2).restore(monday.get(2));
         town.cluster.start(2);
-        town.run(30);
-        assertThat(town.stopped).containsOnlyKeys(2);
+        town.awaitSettledOn(0, 1, 2);
+        assertThat(town.stopped).isEmpty();
     }
 
     @Test

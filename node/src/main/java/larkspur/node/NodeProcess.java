@@ -187,6 +187,9 @@ final class NodeProcess {
                 feed);
         network.belongTo(new ClusterTerms(node.directory().atlas()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
+        admission
+                .flatMap(Admission::map)
+                .ifPresent(map -> loop.execute(() -> node.directory().takeWelcome(map)));
         new FolderWatch(settings.dataDir()).start(reason -> halt(reason, NettyLoop.EXIT_INTERNAL_ERROR));
 
         network.locateOthers(id -> Optional.ofNullable(node.directory().peerAddress(id))

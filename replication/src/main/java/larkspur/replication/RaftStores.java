@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
@@ -173,6 +174,12 @@ public final class RaftStores implements Stores {
     public @Nullable Leadership leadership(GroupId id) {
         Replica replica = replicas.get(id);
         return replica == null ? null : replica.leadership();
+    }
+
+    @Override
+    public LogPosition committed(GroupId id) {
+        Replica replica = replicas.get(id);
+        return replica == null ? LogPosition.getDefaultInstance() : Positions.write(replica.committed());
     }
 
     @Override

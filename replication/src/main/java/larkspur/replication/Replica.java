@@ -409,6 +409,10 @@ final class Replica {
                 : Math.max(log.knownCommitted(), rows.applied().index());
     }
 
+    Position committed() {
+        return log.positionOf(Math.clamp(commitIndex(), log.base().index(), log.lastIndex()));
+    }
+
     /** Whether a committed entry is out of this replica's reach, short of a snapshot. */
     private boolean lacks(Position committed) {
         return committed.index() > commitIndex() && !log.holds(committed);

@@ -42,6 +42,11 @@ final class StartGate {
     /** Every log that is not empty reaches this. */
     private static final Position FIRST_ENTRY = new Position(1, 1);
 
+    /** More elections than a group sees between two backups. */
+    private static final int TERM_LEAP = 1 << 10;
+    /** A million cold starts in a crash loop must not use the terms up. */
+    private static final int LAST_TERM_TO_LEAP_FROM = 1 << 30;
+
     private static final class Peer {
         long life;
         long ticketGiven = NO_TICKET;
@@ -239,12 +244,22 @@ final class StartGate {
         boolean deposes = isVoter(group.self()) && countVouching() > 0 && !areWitnessesEnough();
         int openedInTerm = Math.max(term, floor().term()) + (deposes ? 1 : 0);
         firstLiveTerm = Math.min(firstLiveTerm, openedInTerm + 1);
-        log.vote(openedInTerm, group.self());
+        log.vote(Math.max(openedInTerm, termAfterLeap()), group.self());
         return true;
     }
 
     long epoch() {
         return epoch;
+    }
+
+    /**
+     * If no peer has stayed up, all may have been restored. The terms that follow must then be later than those of the future that
+     * was given up, or an entry of that future could pass for one of this, or win an election.
+     */
+    private int termAfterLeap() {
+        int last = Math.max(floor().term(), log.last().term());
+        boolean cold = !witnesses.isEmpty() && witnesses.stream().noneMatch(node -> peer(node).stayedUp);
+        return cold && last > 0 && last <= LAST_TERM_TO_LEAP_FROM ? last + TERM_LEAP : last;
     }
 
     boolean isOpen() {

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public interface Stores {
     /** Who this node's replica believes leads, or null if it knows of none or this node has no such replica. */
     @Nullable
     Leadership leadership(GroupId id);
+
+    /** The last entry that this node's replica holds and knows to be committed. Its index is 0 if there is none, or no replica. */
+    LogPosition committed(GroupId id);
 
     List<ReplicaStatus> status();
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
+import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** Passes every call on but {@link #place}, where a test can get between a store and its leader. */
@@ -38,6 +39,11 @@ public abstract class TappedStores implements Stores {
     @Override
     public @Nullable Leadership leadership(GroupId id) {
         return real.leadership(id);
+    }
+
+    @Override
+    public LogPosition committed(GroupId id) {
+        return real.committed(id);
     }
 
     @Override
