@@ -57,7 +57,7 @@ final class ClusterEndpoints {
         }
         List<String> behind = report.get().getReplicasList().stream()
                 .filter(replica -> !replica.getReady())
-                .map(replica -> replica.getService() + " of shard " + replica.getShard()
+                .map(replica -> nameOf(replica)
                         + (replica.getDamaged()
                                 ? " (its rows are damaged, and it needs a peer's copy and room for it)"
                                 : "")
@@ -65,14 +65,25 @@ final class ClusterEndpoints {
                                 ? ""
                                 : " (waiting for nodes " + replica.getWaitingForList() + ")"))
                 .toList();
+        // Without a leader it can't know how far behind it is.
+        List<String> leaderless = report.get().getReplicasList().stream()
+                .filter(replica -> !replica.hasLeader())
+                .map(ClusterEndpoints::nameOf)
+                .toList();
         if (!report.get().getDoubt().isEmpty()
                 && (behind.isEmpty() || report.get().getRebuilding())) {
             call.fail(Problem.unavailable(report.get().getDoubt()));
-        } else if (behind.isEmpty()) {
-            call.ok(json -> json.writeStringProperty("status", "ready"));
-        } else {
+        } else if (!behind.isEmpty()) {
             call.fail(Problem.unavailable("These replicas have not caught up: " + String.join(", ", behind) + "."));
+        } else if (!leaderless.isEmpty()) {
+            call.fail(Problem.unavailable("These replicas have no leader: " + String.join(", ", leaderless) + "."));
+        } else {
+            call.ok(json -> json.writeStringProperty("status", "ready"));
         }
+    }
+
+    private static String nameOf(NodeReport.Replica replica) {
+        return replica.getService() + " of shard " + replica.getShard();
     }
 
     private void writeShard(JsonGenerator json, int shard) {

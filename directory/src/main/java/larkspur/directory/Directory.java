@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
     public static final GroupId GROUP = new GroupId("directory", 0);
 
-    static final int HEARTBEATS_IN_TOUCH = 5;
-
     /** How a command ended. */
     public sealed interface Outcome {}
 
@@ -62,7 +60,6 @@ public final class Directory {
         throw new IllegalStateException(reason);
     };
     private @Nullable Keeper keeper;
-    private @Nullable Long heardNanos;
 
     /** Reads the node's last map. */
     public Directory(Founding founding, Resident self, Stores stores) {
@@ -141,16 +138,6 @@ public final class Directory {
     /** Whether it began on an empty folder, and may still lack what it once acknowledged. */
     public boolean isRebuilding() {
         return rebuilding;
-    }
-
-    /** Whether another node of its cluster has answered or called within the last few heartbeats. */
-    public boolean isInTouch() {
-        return atlas.hasCluster()
-                && heardNanos != null
-                && self.loop().nanoTime() - heardNanos
-                        < Courier.heartbeatPeriod(atlas)
-                                .multipliedBy(HEARTBEATS_IN_TOUCH)
-                                .toNanos();
     }
 
     /** Where a node is reached, as HOST:PORT, or null if that is unknown. */
@@ -382,9 +369,6 @@ public final class Directory {
     }
 
     private void act(int from, long version, DirectoryMessage message) {
-        if (from != self.node()) {
-            heardNanos = self.loop().nanoTime();
-        }
         Keeper leading = leading();
         switch (message.getKindCase()) {
             case HEARTBEAT -> {

@@ -30,6 +30,8 @@ final class Vetting {
     /** Far longer than a leader that has been deposed goes on believing that it leads. */
     private static final Duration PROOF = Duration.ofSeconds(10);
 
+    private static final int RECENT_HEARTBEATS = 5;
+
     private final Loop loop;
     private final Atlas atlas;
     private final Stores stores;
@@ -88,7 +90,7 @@ final class Vetting {
     }
 
     private Duration recently() {
-        return Courier.heartbeatPeriod(atlas).multipliedBy(Directory.HEARTBEATS_IN_TOUCH);
+        return Courier.heartbeatPeriod(atlas).multipliedBy(RECENT_HEARTBEATS);
     }
 
     /**

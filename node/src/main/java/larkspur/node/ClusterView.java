@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.Topology;
@@ -18,8 +17,6 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
-import larkspur.replication.GroupId;
-import larkspur.replication.Stores;
 import larkspur.saga.Saga;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
@@ -30,7 +27,7 @@ record ClusterView(
         int self,
         Loop loop,
         Directory directory,
-        Stores stores,
+        ShardProbe probe,
         Topologies topologies,
         Placement placement,
         Saga saga,
@@ -101,17 +98,9 @@ record ClusterView(
         reports.add(part);
     }
 
-    /** A shard is served through this node if its replica here has a leader, or if it is elsewhere and other nodes are heard. */
     @Override
     public Optional<String> whyUseless() {
-        List<GroupId> groups = IntStream.range(0, shards())
-                .mapToObj(shard -> placement.groupOf(new StoreId(Intake.NAME, shard)))
-                .toList();
-        boolean serves = groups.stream().anyMatch(group -> stores.leadership(group) != null)
-                || (directory.isInTouch()
-                        && groups.stream()
-                                .anyMatch(group -> !placement.nodesOf(group).contains(self)));
-        return serves
+        return probe.reachesAny()
                 ? Optional.empty()
                 : Optional.of(directory.doubt().orElse("This node knows of no shard that has a leader."));
     }

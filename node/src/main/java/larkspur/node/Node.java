@@ -116,7 +116,7 @@ public record Node(
                 own.id(),
                 world.loop(),
                 directory,
-                stores,
+                new ShardProbe(world, stores, placement, reports),
                 new Topologies(directory.atlas()),
                 placement,
                 saga,

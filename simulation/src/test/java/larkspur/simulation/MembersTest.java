@@ -19,7 +19,6 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an operator is told about nodes that come and go. */
 class MembersTest {
@@ -119,15 +118,23 @@ class MembersTest {
         });
     }
 
+    /** The survivor can't know what the other two committed without it, so no `gone` is safe. */
     @Test
-    @ExpectedToFail(
-            value = "no command forces a group's members down to its one survivor",
-            withExceptions = AssertionError.class)
-    void aGroupThatHasLostTwoNodesCanGoOnWithoutTheirUrls() {
+    void aGroupThatHasLostTwoNodesGoesOnWithEmptyOnesInTheirPlacesOnAnOperatorsWord() {
         Shop.run(shop -> {
-            List.of(0, 1).forEach(shop.world.fleet::retire);
+            Fleet fleet = shop.world.fleet;
+            List<Exchange> placed = shop.place(6);
+            shop.awaitRest();
             shop.idle(3);
-            assertThat(List.of(gone(shop, 2, 0), gone(shop, 2, 1))).containsOnly(new Topology.Done());
+            List.of(0, 1).forEach(fleet::retire);
+            shop.idle(3);
+            assertThat(List.of(gone(shop, 2, 0), gone(shop, 2, 1))).hasOnlyElementsOfType(Topology.Refused.class);
+            List.of(0, 1).forEach(fleet::rebuild);
+            shop.idle(20);
+            assertThat(probe(shop, 2, "/healthz")).isEqualTo(503);
+            fleet.cluster().disk(0).open("on-hold/release").close();
+            shop.awaitNodes();
+            assertThat(shop.read(placed)).hasSize(6);
         });
     }
 
@@ -186,19 +193,19 @@ class MembersTest {
     }
 
     @Test
-    void aNodeThatCanServeNothingIsAliveButNotHealthy() {
+    void aNodeThatCanServeNothingIsAliveButNeitherHealthyNorReady() {
         Shop.run(shop -> {
             assertThat(probe(shop, 0, "/healthz")).isEqualTo(200);
             List.of(1, 2).forEach(shop.world.fleet.cluster()::kill);
             shop.idle(10);
             assertThat(probe(shop, 0, "/healthz")).isEqualTo(503);
+            assertThat(probe(shop, 0, "/readyz")).isEqualTo(503);
             assertThat(probe(shop, 0, "/livez")).isEqualTo(200);
             List.of(1, 2).forEach(shop.world.fleet::startIfDead);
         });
     }
 
     @Test
-    @ExpectedToFail(value = "hearing any node passes for reaching a shard", withExceptions = AssertionError.class)
     void norAreTwoThatHearOnlyEachOther() {
         Plan twoTrios = Plan.scripted(
                 Collections.nCopies(6, ""), 4, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 2);
@@ -225,6 +232,7 @@ class MembersTest {
             fleet.setKeptFromNews(3, false);
             shop.idle(5);
             assertThat(probe(shop, 3, "/readyz")).isEqualTo(200);
+            assertThat(probe(shop, 3, "/healthz")).isEqualTo(200);
         });
     }
 }
