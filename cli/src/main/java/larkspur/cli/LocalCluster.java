@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.certs.Authority;
+import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
 import larkspur.transport.Trust;
@@ -87,15 +88,16 @@ final class LocalCluster {
     }
 
     /** Lets {@code node} itself judge its options, before anything is stored or started. */
-    void check() {
+    ClusterSettings check() {
         var arguments = new ArrayList<>(node(0).arguments());
         arguments.removeIf(argument -> argument.startsWith("--config=") || argument.equals(Larkspur.IGNORE_VARIABLES));
-        Larkspur.commandLine(secrets.variables())
+        return Larkspur.commandLine(secrets.variables())
                 .parseArgs(arguments.toArray(String[]::new))
                 .asCommandLineList()
                 .getLast()
                 .<NodeCommand>getCommand()
-                .settings();
+                .settings()
+                .cluster();
     }
 
     /**

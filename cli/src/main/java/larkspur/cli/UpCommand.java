@@ -163,7 +163,10 @@ final class UpCommand implements Callable<Integer> {
         try {
             ClusterPlan plan = stored.isPresent() ? revised(stored.get().settings()) : fresh();
             var cluster = new LocalCluster(dir, plan, stored);
-            cluster.check();
+            ClusterSettings settings = cluster.check();
+            if (stored.isEmpty()) {
+                settings.requireAllCopies();
+            }
             return cluster;
         } catch (IllegalArgumentException | ParameterException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);

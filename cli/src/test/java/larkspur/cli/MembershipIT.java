@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import larkspur.cli.Storefront.Basket;
 import larkspur.platform.Buckets;
@@ -37,6 +40,34 @@ class MembershipIT {
             cluster.startByHand(0);
             await().atMost(Run.PATIENCE).until(() -> admits.test("a-new-key"));
             assertThat(admits.test(old)).isFalse();
+        }
+    }
+
+    @Test
+    void alsoIfAllHaveMovedToOtherAddresses() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
+            cluster.run("up", "--nodes=4").succeeded();
+            cluster.run("down").succeeded();
+            String old = cluster.file().path("operator_key").asString();
+            Files.writeString(
+                    Secrets.file(dir), Files.readString(Secrets.file(dir)).replace(old, "a-new-key"));
+            UnaryOperator<String> move =
+                    word -> word.matches("--(payment|warehouse)-url.*") ? word : word.replace("127.0.0.1", "127.0.0.2");
+            IntFunction<URI> moved =
+                    node -> URI.create(move.apply(cluster.url(node).toString()));
+            Predicate<String> admits = key -> new Api(List.of(), key, cluster.trust())
+                    .peek(moved.apply(3).resolve("/v1/nodes"))
+                    .isPresent();
+            cluster.startByHand(3, Map.of(), move, "--listen=127.0.0.2");
+            await().atMost(Run.PATIENCE).until(() -> admits.test(old));
+            for (int founder = 0; founder < TestCluster.NODES; founder++) {
+                cluster.startByHand(founder, Map.of(), move, "--listen=127.0.0.2");
+            }
+            await().atMost(Run.PATIENCE).until(() -> admits.test("a-new-key"));
+            assertThat(admits.test(old)).isFalse();
+            await().atMost(Run.PATIENCE)
+                    .until(() -> IntStream.range(0, TestCluster.NODES)
+                            .allMatch(founder -> Api.isOk(moved.apply(founder).resolve("/readyz"))));
         }
     }
 

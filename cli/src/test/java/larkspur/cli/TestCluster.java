@@ -8,6 +8,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import larkspur.transport.Trust;
 import tools.jackson.databind.JsonNode;
@@ -96,7 +97,14 @@ final class TestCluster implements AutoCloseable {
 
     /** With only these variables. */
     Process startByHand(int node, Map<String, String> variables) throws IOException {
-        var command = new ProcessBuilder(command(node));
+        return startByHand(node, variables, word -> word);
+    }
+
+    /** With each word of the command changed, and with further options. */
+    Process startByHand(int node, Map<String, String> variables, UnaryOperator<String> change, String... options)
+            throws IOException {
+        var command = new ProcessBuilder(
+                with(options, command(node).stream().map(change).toArray(String[]::new)));
         command.environment().clear();
         command.environment().putAll(variables);
         return command.directory(dir.getRoot().toFile())

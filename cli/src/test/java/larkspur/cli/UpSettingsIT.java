@@ -33,6 +33,24 @@ class UpSettingsIT {
     }
 
     @Test
+    void noClusterIsFoundedWithOneCopyOfAService() throws Exception {
+        Run.larkspur("up", "--dir=" + dir.resolve("shop"), "--service-nodes=intake=0")
+                .failedWith("must give intake at least 3 nodes");
+        assertThat(dir.resolve("shop")).doesNotExist();
+
+        try (var cluster = TestCluster.up(dir.resolve("other"), "--shards=1")) {
+            cluster.run("down").succeeded();
+            Disks.delete(Path.of(cluster.node(0).path("data_dir").asString()));
+            Process node = cluster.startByHand(0, Map.of(), word -> word, "--service-nodes=intake=0");
+            assertThat(node.waitFor(Run.PATIENCE)).isTrue();
+            assertThat(node.exitValue()).isEqualTo(2);
+            assertThat(Path.of(cluster.node(0).path("log").asString()))
+                    .content()
+                    .contains("must give intake at least 3 nodes");
+        }
+    }
+
+    @Test
     void aNodesVariableIsUsedOrNamed() throws Exception {
         var variables = Map.of("LARKSPUR_SERVICE_NODES", "payment=0", "LARKSPUR_CALL_TIMEOUT", "7s");
         try (var cluster = TestCluster.up(dir, variables, "--nodes=1", "--shards=1")) {

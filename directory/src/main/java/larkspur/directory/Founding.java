@@ -21,7 +21,7 @@ import larkspur.replication.Assignment;
  */
 public record Founding(
         List<Profile> founders, int shards, List<String> sharedGroups, Map<String, List<Integer>> serviceNodes) {
-    static final int COPIES = 3;
+    public static final int COPIES = 3;
 
     /** Nodes that differ in this would look for an order in different places. */
     public String fingerprint() {

@@ -30,7 +30,7 @@ final class Inquiry {
 
     private static final int STEPS_BETWEEN_WARNINGS = 240;
     private static final int STEPS_BETWEEN_LOOKS = 4;
-    private static final int FIRST_WARNING_STEP = 2 * STEPS_UNCONFIRMED;
+    private static final int FIRST_WARNING_STEP = 8;
 
     /** An operator makes this in the mark's folder. */
     private static final String RELEASE = "release";
@@ -151,7 +151,9 @@ final class Inquiry {
         if (!holding) {
             return;
         }
-        if (steps++ % STEPS_BETWEEN_WARNINGS == FIRST_WARNING_STEP) {
+        long stepsInDoubt = atlas.hasCluster() ? stepsWithMap - STEPS_UNCONFIRMED : steps;
+        steps++;
+        if (stepsInDoubt % STEPS_BETWEEN_WARNINGS == FIRST_WARNING_STEP) {
             doubt().ifPresent(LOG::warn);
         }
         if (atlas.hasCluster()) {

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -72,7 +74,8 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
         }
     }
 
-    Welcome enter(Trust trust) throws IOException, InterruptedException {
+    /** @param patience how long it waits for a founder's settings, if the cluster is only starting */
+    Welcome enter(Trust trust, Duration patience) throws IOException, InterruptedException {
         Optional<Welcome> stored = stored();
         Application.Builder application = Application.newBuilder().setProfile(profile);
         // A new secret can't open the stored answer, and the URL may be new too.
@@ -81,20 +84,35 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                 .ifPresent(application::setNode);
         Welcome welcome = apply(trust, application, stored);
         requireSameHistory(welcome);
-        return welcome.getFirstHand()
-                ? welcome
-                : withFoundersSettings(welcome, trust).orElse(welcome);
+        if (welcome.getFirstHand()) {
+            return welcome;
+        }
+        // Nodes that are restarted together are often given new settings, and the founders may come up last.
+        long untilNanos = System.nanoTime() + (welcome.getConfirmed() ? 0 : patience.toNanos());
+        Optional<Welcome> current = withFoundersSettings(welcome, trust);
+        while (current.isEmpty() && untilNanos - System.nanoTime() > 0) {
+            Thread.sleep(PAUSE);
+            current = withFoundersSettings(welcome, trust);
+        }
+        if (current.isEmpty()) {
+            LOG.warn("Starting with settings that may be old, as no founder has answered");
+        }
+        return current.orElse(welcome);
     }
 
-    /** A member that joined has the settings of its own last start. This asks the founders, and is empty if none answers. */
+    /**
+     * A member that joined has the settings of its own last start. This asks the founders, and is empty if none answers. They may
+     * have moved, and then only the members lead to them. Those who are asked also learn where this node is.
+     */
     Optional<Welcome> withFoundersSettings(Welcome welcome, Trust trust) throws InterruptedException {
-        return firstAnswer(
-                        settingsOf(welcome).nodes(),
-                        trust,
-                        answer -> answer.getFirstHand()
-                                && ClusterId.agree(
-                                        answer.getMap().getCluster(),
-                                        welcome.getMap().getCluster()))
+        Application application = enquiry().setNode(welcome.getNode()).build();
+        Predicate<Welcome> ofCluster = answer ->
+                ClusterId.agree(answer.getMap().getCluster(), welcome.getMap().getCluster());
+        Set<URI> asked = new LinkedHashSet<>(members);
+        asked.addAll(settingsOf(welcome).nodes());
+        firstAnswer(members, application, trust, ofCluster)
+                .ifPresent(member -> asked.addAll(settingsOf(member).nodes()));
+        return firstAnswer(List.copyOf(asked), application, trust, ofCluster.and(Welcome::getFirstHand))
                 .map(answer -> welcome.toBuilder()
                         .setSettings(answer.getSettings())
                         .setRegions(answer.getRegions())
@@ -111,22 +129,23 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
 
     /** The welcome of the first to answer among a few members chosen at random. It changes nothing, here or in the cluster. */
     Optional<Welcome> enquire(Trust trust) throws InterruptedException {
-        return firstAnswer(members, trust, _ -> true);
+        return firstAnswer(members, enquiry().build(), trust, _ -> true);
     }
 
     /** The welcome of one of this cluster's nodes at these URLs that is calling the providers. */
     Optional<Welcome> enquireOfCallers(List<URI> nodes, Trust trust) throws InterruptedException {
         return firstAnswer(
                 nodes,
+                enquiry().build(),
                 trust,
                 answer -> answer.getCalls() && ClusterId.agree(answer.getMap().getCluster(), history.cluster()));
     }
 
-    private Optional<Welcome> firstAnswer(List<URI> asked, Trust trust, Predicate<Welcome> wanted)
+    private Optional<Welcome> firstAnswer(
+            List<URI> asked, Application application, Trust trust, Predicate<Welcome> wanted)
             throws InterruptedException {
         List<URI> shuffled = new ArrayList<>(asked);
         Collections.shuffle(shuffled);
-        Application application = enquiry().build();
         List<Callable<Welcome>> questions = shuffled.stream()
                 .limit(MOST_ASKED_AT_ONCE)
                 .<Callable<Welcome>>map(member -> () -> open(ask(trust.blockingClient(), member, application)
@@ -173,7 +192,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                 }
             }
             if (stored.isPresent()) {
-                LOG.warn("Starting with the settings of the last start, as {}", trouble);
+                LOG.warn("No member has answered. {}", trouble);
                 return stored.get().toBuilder()
                         .setConfirmed(false)
                         .setFirstHand(false)

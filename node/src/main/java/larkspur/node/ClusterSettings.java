@@ -6,6 +6,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -74,6 +75,18 @@ public record ClusterSettings(
         require(keyWindow.isPositive(), "--key-window must be more than zero");
         require(callTimeout.isPositive(), "--call-timeout must be more than zero");
         require(repairAfter.isPositive(), "--repair-after must be more than zero");
+    }
+
+    /** For a new cluster. One that an earlier release founded may have fewer, and its layout can't change. */
+    public void requireAllCopies() {
+        int copies = Math.min(Founding.COPIES, nodes.size());
+        new TreeMap<>(serviceNodes)
+                .forEach((service, numbers) -> require(
+                        numbers.size() >= copies,
+                        "--service-nodes must give %s at least %d nodes, one for each copy of its shards. If the cluster was founded"
+                                + " with fewer, start another of its founders first",
+                        service,
+                        copies));
     }
 
     ClusterSettings withKeys(Keys others) {

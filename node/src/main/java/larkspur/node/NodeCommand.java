@@ -29,6 +29,9 @@ public final class NodeCommand implements Callable<Integer> {
     /** Commas or spaces separate the items of a list. */
     static final String LIST = "[,\\s]+";
 
+    /** Between nodes that are started together, apart from their warm-ups. */
+    private static final Duration START_SKEW = Duration.ofSeconds(10);
+
     @Spec
     CommandSpec spec;
 
@@ -112,10 +115,10 @@ public final class NodeCommand implements Callable<Integer> {
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             boolean clusterWorks = warmUp.isPositive() && showsClusterAtWork(applicant.enquire(security.members()));
             WarmUp begun = WarmUp.begin(dataDir, room, warmUp, clusterWorks);
-            Welcome welcome = applicant.enter(security.members());
+            Welcome welcome = applicant.enter(security.members(), warmUp.plus(START_SKEW));
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
-            claim(settings);
+            claim(settings, false);
             applicant.remember(welcome);
             NodeProcess.run(
                     settings,
@@ -142,7 +145,7 @@ public final class NodeCommand implements Callable<Integer> {
                 new Applicant(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
         Optional<Welcome> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
-        claim(settings);
+        claim(settings, running.isEmpty() && LayoutFile.nodeOf(dataDir).isEmpty());
         if (running.isEmpty()) {
             // Nodes that joined would go on with the old records, if they were left running through a change of the
             // list.
@@ -157,8 +160,11 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private void claim(NodeSettings settings) throws IOException {
+    private void claim(NodeSettings settings, boolean mayBeFounding) throws IOException {
         try {
+            if (mayBeFounding) {
+                settings.cluster().requireAllCopies();
+            }
             NodeProcess.claimDataDir(settings);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);

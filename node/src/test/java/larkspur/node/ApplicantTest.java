@@ -1,0 +1,119 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import larkspur.api.Keys;
+import larkspur.directory.History;
+import larkspur.directory.v1.Profile;
+import larkspur.node.v1.Welcome;
+import larkspur.transport.Trust;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Where a node that has joined gets its settings when it starts again. */
+class ApplicantTest {
+    private static final String SECRET = "secret";
+    private static final long OLD_LIMIT = 100;
+    private static final long NEW_LIMIT = 200;
+
+    private final List<HttpServer> servers = new ArrayList<>();
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stopServers() {
+        servers.forEach(server -> server.stop(0));
+    }
+
+    @Test
+    void itWaitsForAFounderThatIsStartingToo() throws Exception {
+        HttpServer founder = server();
+        answer(founder, 4, welcome(founder, NEW_LIMIT).setFirstHand(true));
+        Applicant applicant = applicant(founder);
+        applicant.remember(welcome(founder, OLD_LIMIT).build());
+
+        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ofMinutes(5));
+
+        assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(NEW_LIMIT);
+    }
+
+    @Test
+    void aMemberLeadsItToFoundersThatHaveMoved() throws Exception {
+        HttpServer oldAddress = server();
+        HttpServer founder = server();
+        HttpServer member = server();
+        answer(founder, 0, welcome(founder, NEW_LIMIT).setFirstHand(true));
+        answer(member, 0, welcome(founder, OLD_LIMIT));
+        Welcome stored = welcome(oldAddress, OLD_LIMIT).build();
+
+        Welcome welcome =
+                applicant(member).withFoundersSettings(stored, Trust.SYSTEM).orElse(stored);
+
+        assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(NEW_LIMIT);
+    }
+
+    private Applicant applicant(HttpServer member) {
+        Profile profile =
+                Profile.newBuilder().setUrl("http://node.invalid:8080").build();
+        return new Applicant(List.of(urlOf(member)), profile, folder, SECRET, new History("", List.of(), 0));
+    }
+
+    private HttpServer server() throws IOException {
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+        servers.add(server);
+        server.start();
+        return server;
+    }
+
+    private static void answer(HttpServer server, int refusals, Welcome.Builder welcome) {
+        byte[] sealed = Seal.ofWelcomes(SECRET).close(welcome.build().toByteArray());
+        AtomicInteger asked = new AtomicInteger();
+        server.createContext(Reception.PATH, exchange -> {
+            try (exchange) {
+                if (asked.incrementAndGet() <= refusals) {
+                    exchange.sendResponseHeaders(503, -1);
+                } else {
+                    exchange.sendResponseHeaders(200, sealed.length);
+                    exchange.getResponseBody().write(sealed);
+                }
+            }
+        });
+    }
+
+    private static URI urlOf(HttpServer server) {
+        return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    }
+
+    private static Welcome.Builder welcome(HttpServer founder, long backlogLimit) {
+        List<URI> provider = List.of(URI.create("http://provider.invalid:8080"));
+        Duration minute = Duration.ofMinutes(1);
+        ClusterSettings settings = new ClusterSettings(
+                List.of(urlOf(founder)),
+                List.of("node.invalid:8180"),
+                1,
+                Map.of(),
+                provider,
+                provider,
+                Keys.of("storefront", "operator"),
+                backlogLimit,
+                minute,
+                minute,
+                minute,
+                minute);
+        return Welcome.newBuilder().setNode(3).setSettings(JsonMapper.shared().writeValueAsString(settings));
+    }
+}
