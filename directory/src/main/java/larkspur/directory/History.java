@@ -37,9 +37,9 @@ public record History(String cluster, List<Era> eras, long version) {
     public String conflictWith(String otherCluster) {
         return ClusterId.agree(cluster, otherCluster)
                 ? "The other nodes have gone on from an earlier state than this node's data folder, as they do after a"
-                        + " restore that leaves it out. Put this node's folder back from the same backup, or move it"
-                        + " aside and start the node on an empty one. If it is the others that have the wrong folders,"
-                        + " stop them first and start this node as it is"
+                        + " restore that leaves it out. Keep this folder, which may hold the only copy of later orders. If the"
+                        + " others have the wrong folders, stop them first and start this node as it is. If they were restored on"
+                        + " purpose, start this node on its folder from the same backup, or on a new, empty one"
                 : ("This node's data folder belongs to the cluster %s, and the other nodes to %s. Start the node on its"
                                 + " own folder, or on an empty one")
                         .formatted(cluster, otherCluster);

@@ -40,11 +40,6 @@ final class Inquiry {
                     + " cluster exists, start its other nodes, put this node's folder back, or give this node --join. To found a new"
                     + " cluster, run `larkspur init` on one founder's folder, once.";
 
-    private static final String ON_HOLD =
-            "This node began with no map, and takes no part: no directory answers, and nodes %s are"
-                    + " silent or began on empty folders too. Start the cluster's other nodes, or put the folders back. If two disks of a"
-                    + " shard are lost for good, see \"Two disks are lost\" in docs/runbook.md.";
-
     private final Resident self;
     private final Atlas atlas;
     private final Courier courier;
@@ -92,7 +87,12 @@ final class Inquiry {
             return Optional.of(NO_CLUSTER);
         }
         List<Integer> peers = holding ? peersInDoubt() : List.of();
-        return peers.isEmpty() ? Optional.empty() : Optional.of(ON_HOLD.formatted(peers));
+        if (peers.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of("This node began with no map, and takes no part: no directory answers, and nodes " + peers
+                + " are silent or began on empty folders too. Start the cluster's other nodes, or put the folders back. If two"
+                + " disks of a shard are lost for good, see \"Two disks are lost\" in docs/runbook.md.");
     }
 
     /** Call it before a map is saved, or a restart would end the hold. */

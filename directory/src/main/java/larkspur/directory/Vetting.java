@@ -147,7 +147,7 @@ final class Vetting {
         if (!holdsAnything(node, berthsAfter(news))) {
             if (holder && loop.nanoTime() - startedNanos > PROOF.toNanos() && refused.add(node)) {
                 LOG.error(
-                        "Refused node {}: its map is later than this node's, and says that it was drained. If the nodes were restored from a backup, put its folder back too, or empty it",
+                        "Refused node {}: its map is later than this node's, and says that it was drained. If every node was restored from a backup, put its folder back too. If only this node has an old folder, wait and change nothing",
                         node);
             }
             return false;

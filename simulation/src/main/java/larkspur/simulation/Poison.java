@@ -76,7 +76,9 @@ final class Poison implements Drill {
             @Override
             public @Nullable ByteString get(ByteString key) {
                 byte first = key.byteAt(0);
-                if (TableByte.service(first) < Plan.SERVICES.size() && TABLES.indexOf(TableByte.table(first)) >= 0) {
+                if (first != 0
+                        && TableByte.service(first) < Plan.SERVICES.size()
+                        && TABLES.indexOf(TableByte.table(first)) >= 0) {
                     onRead(Plan.SERVICES.get(TableByte.service(first)), key.substring(1));
                 }
                 return super.get(key);

@@ -67,7 +67,7 @@ enum Bugs implements Plant {
                 public void put(ByteString key, ByteString value) {
                     super.put(
                             key,
-                            TableByte.table(key.byteAt(0)) == 'H'
+                            key.byteAt(0) != 0 && TableByte.table(key.byteAt(0)) == 'H'
                                     ? Bytes.decode(StoreHeader.parser(), value).toBuilder()
                                             .clearInboxMarks()
                                             .build()
