@@ -14,5 +14,6 @@ stopped three shards. Tried as a loss of data in the simulated directory, with a
 
 **Cost.** After a start of all nodes none is ready until the directory has a leader, though shards may serve before that. A liveness probe must move to `/livez`.
 
-**Still open.** A new model tester killed all but one node of each of two trios. The two heard each other, and said 200 while every read got 503. `ClusterView.whyUseless` should count only a peer that knows a leader.
-`MembersTest.norAreTwoThatHearOnlyEachOther` is expected to fail. The same tester saw `/readyz` stay 200 on those nodes.
+**Second fix.** A new model tester killed all but one node of each of two trios. The two heard each other, and said 200 to both probes while every read got 503. A node with no led replica of intake
+now asks for a shard's leader once a second (`ShardProbe`), and is healthy only if one answers. A replica without a leader makes its node unready, so `/readyz` is 503 during an election too.
+Tests: `MembersTest.norAreTwoThatHearOnlyEachOther` and `aNodeThatCanServeNothing…`.

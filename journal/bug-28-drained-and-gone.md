@@ -10,5 +10,6 @@ could still add the node. Now such a group commits its members again under the n
 **`gone`.** The node that was asked judged by its own map first. Now it asks the directory for the current map, for up to 8 s, before it judges. While the
 directory is silent it may refuse by its own map, and grants nothing. Test: `MembersTest.aNodeWithAnOldMapDoesNotRefuseAGoneThatWasCarriedOut`. The 503 of a silent directory now says what to do.
 
-**Still open.** A group, the directory included, that has lost its majority goes on only once nodes are started under the old URLs. A forced change of members is a new
-protocol step that the models don't cover, and was not tried. `MembersTest.aGroupThatHasLostTwoNodesCanGoOnWithoutTheirUrls` is expected to fail.
+**Two lost nodes.** A group that had lost two nodes was thought to need their old URLs, and a test asked that both could be declared gone. That can't be safe: the two may have committed
+orders without the survivor, which sees the same either way, and an unsafe `gone` must be refused. Nor is it needed. A node's number is not tied to its address, so stand-ins on empty folders
+start anywhere, and the runbook now says how. Test: `MembersTest.aGroupThatHasLostTwoNodesGoesOnWithEmptyOnesInTheirPlacesOnAnOperatorsWord`.

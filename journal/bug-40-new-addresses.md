@@ -11,5 +11,4 @@ first hand keeps an old address from going round. A node that finds no leader ca
 
 **Test.** `MishapsTest.aClusterWhoseDirectoryIsOnNodesThatJoinedStartsAtNewAddresses`. It cost nothing that was measured.
 
-**Still open, with no test.** A new model tester started three founders and a joiner together at new addresses, with the default warm-up. The joiner began from its stored welcome, and `Admission.awaitFounder` asked only the
-founders' old URLs, never `--join`. It kept a key that had been removed, and three of four shards stayed shut. Starting it after the founders answer avoids that.
+**A joined node that started first** kept the founders' old addresses. bug-joiner-keeps-old-keys.md has that fix.

@@ -13,3 +13,8 @@ Keys are then swapped at once. For any other difference the node reads unready u
 **Test.** `MembershipIT.aNodeThatJoinedTakesNewKeysFromAFounderThatStartsLater`.
 
 **Cost.** A start through a joined member takes up to 2 s more if no founder answers. Until one does, the node still serves with its old keys.
+
+**Second fix.** A new model tester started three founders and a joiner together at new addresses. The joiner began from its stored welcome and asked only the founders' old URLs, so it kept a
+removed key, and three of four shards stayed shut. It now also asks `--join`, and the founders that a member there names, and tells each where it is. After a joint restart it also kept old
+settings, so in a cluster that is only starting it first waits for a founder, for its warm-up and 10 s more. That delays each cold start of a cluster whose founders are all off.
+Tests: `ApplicantTest` and `MembershipIT.alsoIfAllHaveMovedToOtherAddresses`.
