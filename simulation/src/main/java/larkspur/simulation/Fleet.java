@@ -302,7 +302,7 @@ final class Fleet {
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
                         settings),
                 new Surroundings(node, loop, process.ticker(), network, clock, random).with(poison),
-                leaders.watch(process, stores),
+                leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
                 List.of(client(process, Provider.PAYMENT)),
                 List.of(client(process, Provider.WAREHOUSE)),

@@ -7,6 +7,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.replication.Machine;
 import larkspur.replication.Store;
+import larkspur.replication.Stores;
 import larkspur.transport.HttpClient;
 
 /** Wraps what a node is given: to plant a bug, which shows that the simulation would catch it, or to measure. */
@@ -29,6 +30,10 @@ interface Plant {
     /** As all but the stores see it. */
     default Loop loop(int node, Loop loop) {
         return loop;
+    }
+
+    default Stores stores(Stores stores) {
+        return stores;
     }
 
     default Store store(Store store, Loop loop) {

@@ -9,17 +9,23 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
+import larkspur.directory.v1.Stamp;
 import larkspur.platform.Disk;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.replication.Assignment;
+import larkspur.replication.GroupId;
 import larkspur.replication.Store;
+import larkspur.replication.Stores;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Envelope;
 import larkspur.rules.Bytes;
 import larkspur.saga.transactions.TableByte;
 import larkspur.saga.v1.StoreHeader;
 import larkspur.testkit.Tap;
+import larkspur.testkit.TappedStores;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import larkspur.verify.checks.Promise;
@@ -39,6 +45,20 @@ enum Bugs implements Plant {
         @Override
         public Network network(int node, Network network, Loop loop) {
             return new GatelessNetwork(network, loop);
+        }
+
+        // On an empty disk the hold would wait for the same peers.
+        @Override
+        public Stores stores(Stores stores) {
+            return new TappedStores(stores) {
+                @Override
+                public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
+                    stores.place(id, assignment, onLeading);
+                }
+
+                @Override
+                public void holdGates(boolean held) {}
+            };
         }
     },
 
@@ -221,6 +241,7 @@ enum Bugs implements Plant {
             network.send(node, topic, message);
             if (message instanceof Envelope question
                     && question.hasAsk()
+                    && hasCluster(question)
                     && answered.add(question.getStore() + " " + node)) {
                 ByteString answer = question.toBuilder()
                         .setAnswer(Answer.newBuilder().setLife(question.getAsk().getLife()))
@@ -234,6 +255,13 @@ enum Bugs implements Plant {
                     }
                 });
             }
+        }
+
+        /** A node on an empty disk hears no answer until it has been given the map. */
+        private static boolean hasCluster(Envelope question) {
+            return !Bytes.decode(Stamp.parser(), question.getStamp())
+                    .getCluster()
+                    .isEmpty();
         }
 
         @Override
