@@ -141,6 +141,12 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 | `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | Open |
 | The simulation's shoppers always send a `Fencing-Token` | Bug 10 | Seeds no longer cover callers without one | A quarter of the customers now send none |
 
+`DirectoryTest.onlyAnOperatorsWordEndsTheWaitForADestroyedNode` asserted that `gone` ends a restarted replica's wait, which is the step that lost orders (bug-08-unsafe-gone.md). Its successor asserts that
+it does not, that an empty node does, and that nobody waits for a node which was gone before the restart.
+`IdentityTest.foundersThatAllLostTheirDisksFoundNothing` ends with one folder of three put back. It now gives the operator's word first, since that state is the one of bug-two-empty-nodes-revive-old-groups.md.
+The planted bug `NO_START_GATE` now also takes the hold out, which guards an empty disk by itself, and forges its answers only once the node can hear them. None of 500 seeds caught the old plant any longer, and 6 of the first 25 catch this one, with the same faults.
+`MembersTest.aGroupThatHasLostTwoNodesCanGoOnWithoutTheirUrls`, which was expected to fail, asked for two unsafe `gone`s. Its successor asserts that both are refused, and that stand-ins bring every order back.
+
 The pages' test of 15 open orders failed in one of four full runs. By the code, its stand-in for the node still answered reads that had begun before the node was "cut off", and such an answer
 rightly ends the page's warning. Those reads now fail too, and the assertions are the same.
 
