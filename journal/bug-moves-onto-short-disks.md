@@ -7,7 +7,7 @@ And when one of four nodes with 92 of 256 MiB free was killed, its repair made a
 
 **Cause.** The directory gives a node no more once it *is* short, but a snapshot was fetched whenever it fitted beside the last sixteenth of the disk.
 
-**Fix.** A move fetches no store that would leave the node short, counting the room to merge it. It waits, and the node's log says why. The same joiner now stops at five of its eight, and all 100 orders are accepted.
+**Fix.** A move fetches no store that would leave the node short, counting the room to merge it. It waits, and the node's log says why. The same joiner now stops before it is short, and all 100 orders are accepted.
 
 A repair still goes on until the node is short, and so still closed the shop in the second case. That is meant: a third copy of accepted orders comes before new ones. It now leaves twice the
 [margin at which open orders stall](bug-backlog-fills-a-short-disk.md).

@@ -183,3 +183,5 @@ requires the refusal, and expects an open order's case to fail.
 
 `FeedTest`'s topic failed every event of a large order as it fails any other. It now refuses one of them and says so, as Kafka does, and the test also requires the others to wait and then arrive in order.
 The stubs of the client's and the load's tests give their errors the API's content type. Nobody else has read these changes.
+
+`LostDiskTest.aTransferFinishesAlthoughItOutlastsTheLog` required a store's folder to hold only `rows`. It now passes over the [file that names the epoch](bug-late-log-mount.md), and still allows nothing else. Nobody else has read the change.
