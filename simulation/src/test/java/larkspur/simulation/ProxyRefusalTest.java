@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Refusals that don't name the call's key: a proxy's, or those of an adapter that never does. */
 class ProxyRefusalTest {
@@ -126,7 +127,42 @@ class ProxyRefusalTest {
     @ParameterizedTest
     @ValueSource(ints = {429, 503})
     void ordersGetThroughALimiterThatSpacesRequests(int status) {
-        Plant limiter = new Plant() {
+        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), Shop.ORDERS_A_SECOND + 1);
+        Shop.run(plan, spacing(status), shop -> {
+            shop.world.providers.put(Provider.WAREHOUSE, "settings", "{'latency_ms':{'book':{'p50':120,'p99':700}}}");
+            List<Exchange> orders = shop.sell(1);
+            shop.idle(status == 429 ? 60 : 300);
+            assertThat(shop.read(orders)).extracting(SeenOrder::getCharge).containsOnly("charged");
+        });
+    }
+
+    /** In 45 s it passes the two calls of 1,125 orders. */
+    @Test
+    void moreThanHalfOfSuchALimitersRateIsUsed() {
+        assertThat(chargedBehind(429)).isGreaterThan(600);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A 503 doesn't lower the rate, and each costs a look-up and a back-off",
+            withExceptions = AssertionError.class)
+    void soItIsIfTheLimiterAnswers503() {
+        assertThat(chargedBehind(503)).isGreaterThan(600);
+    }
+
+    private static long chargedBehind(int status) {
+        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 5 * Shop.ORDERS_A_SECOND + 1);
+        Shop shop = new Shop(new World(1, plan, spacing(status)));
+        shop.awaitNodes();
+        shop.world.providers.put(Provider.WAREHOUSE, "settings", "{'latency_ms':{'book':{'p50':120,'p99':700}}}");
+        shop.sell(5);
+        shop.idle(40);
+        return shop.executed().stream().filter("capture"::equals).count();
+    }
+
+    /** Passes one of payment's requests in 20 ms. */
+    private static Plant spacing(int status) {
+        return new Plant() {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
                 long[] freeAt = {loop.nanoTime()};
@@ -142,13 +178,6 @@ class ProxyRefusalTest {
                 };
             }
         };
-        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), Shop.ORDERS_A_SECOND + 1);
-        Shop.run(plan, limiter, shop -> {
-            shop.world.providers.put(Provider.WAREHOUSE, "settings", "{'latency_ms':{'book':{'p50':120,'p99':700}}}");
-            List<Exchange> orders = shop.sell(1);
-            shop.idle(status == 429 ? 60 : 300);
-            assertThat(shop.read(orders)).extracting(SeenOrder::getCharge).containsOnly("charged");
-        });
     }
 
     private static HttpResponse bare(int status) {

@@ -54,6 +54,15 @@ final class Rate {
     /** A few of the callers' 5 ms rounds, so that a late one loses nothing. */
     private static final double BURST_SECONDS = 0.02;
 
+    /** Under this rate calls leave one by one, since a limiter with no burst refuses the second of any two. */
+    private static final double SPACED_BELOW = 100;
+
+    /** Callers ask this often, and what is earned in between must not be lost. */
+    private static final double ROUND_SECONDS = 0.005;
+
+    /** An urgent call that was refused asks again within a round. */
+    private static final long URGENT_WAITS_NANOS = 15_000_000;
+
     /** The usual traffic is that of about the last three seconds whose calls have all had time to be throttled. */
     private static final int USUAL_SLOTS = 30;
 
@@ -75,6 +84,7 @@ final class Rate {
     private double floor;
     private double tokens = MAX_BURST;
     private long filledAt;
+    private long urgentWaitsUntil;
 
     Rate(IntSupplier nodes) {
         this.nodes = nodes;
@@ -96,13 +106,18 @@ final class Rate {
 
     boolean allows(long now) {
         advance(now);
-        return tokens >= 1;
+        return tokens >= 1 && now >= urgentWaitsUntil;
     }
 
-    /** Urgent calls may run into debt, which the others wait out. So they go first, in whatever order callers ask. */
+    /**
+     * Urgent calls go first, in whatever order callers ask. They may run into debt, which the others wait out. Where calls are spaced,
+     * the others stand back instead.
+     */
     boolean allowsUrgent(long now) {
         advance(now);
-        return tokens >= 1 - burst();
+        boolean allowed = tokens >= (isSpaced() ? 1 : 1 - burst());
+        urgentWaitsUntil = isSpaced() && !allowed ? now + URGENT_WAITS_NANOS : 0;
+        return allowed;
     }
 
     long burst() {
@@ -175,8 +190,14 @@ final class Rate {
             usualPerSecond += (accepted[oldest] * SLOTS - usualPerSecond) / USUAL_SLOTS;
             accepted[oldest] = 0;
         }
-        tokens = Math.min((double) burst(), tokens + (now - filledAt) * 1e-9 * perSecond);
+        double most = isSpaced() ? 1 + perSecond * ROUND_SECONDS : burst();
+        tokens = Math.min(most, tokens + (now - filledAt) * 1e-9 * perSecond);
         filledAt = now;
+    }
+
+    /** Among many nodes, requests arrive at random however each spaces its own. */
+    private boolean isSpaced() {
+        return perSecond < SPACED_BELOW && nodes.getAsInt() <= FEW_NODES;
     }
 
     private boolean isSparse() {
