@@ -18,6 +18,14 @@ toward the rate, and learns nothing about the operation from it. A permit of its
 different origins. With no latency anywhere, one node's gate settled at 2 calls a second, probably because each capture follows its authorization too closely; the test now has a latency.
 I landed this without running `RecentCallsTest`, which the new kind of result broke.
 
-**Why the loss stays.** Release 0.2.0 was faster because it took a plain 429 for "not executed", which is [bug 1](bug-01-refusal-after-execution.md). Each such refusal must now be followed by a look-up
-that the limiter passes. If requests arrive at random and a part *p* of them passes, a verdict takes 1/*p*² requests where it took 1/*p*. At a limit of 50 a second that gives at most 12.5 verdicts a second, at any offered
-rate, or about 280 orders in 45 s. The gate is near that already. More would need nodes that space their requests together. A limiter with a burst, or one whose refusal says `not_executed`, has no such loss.
+**Winning the loss back.** Release 0.2.0 was faster because it took a plain refusal for "not executed", which is [bug 1](bug-01-refusal-after-execution.md), so each now costs a look-up. I first reasoned that
+nothing more could be had, assuming that requests arrive at random. A test showed otherwise: the gate let calls out in pairs, and a capture ran into debt right behind another call. Under 100 calls a second it now
+spaces them, and other calls stand back for an urgent one. The test is `ProxyRefusalTest.moreThanHalfOfSuchALimitersRateIsUsed`, in which 337 orders were charged before and 762 after.
+
+| Captures in 45 s: three real nodes, a proxy that passes one request in 20 ms | Release 0.2.0 | Before | After |
+|---|---|---|---|
+| It answers 429 | 419 and 423 | 302 and 340 | 522 and 529 |
+| It answers 503 | 515 | 195 | 200 |
+
+**Still open** with 503 (`soItIsIfTheLimiterAnswers503`). Spacing doesn't help there, since a 503 never lowers the rate. If it did, a provider that fails some calls at random would have its healthy orders held back, which
+`PartialTroubleTest` forbids. I did not try to tell the two apart by the time between requests.
