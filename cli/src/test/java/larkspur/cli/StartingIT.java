@@ -266,7 +266,7 @@ class StartingIT {
             start(cluster, 3, option -> option.replace("--warm-up=0s", "--warm-up=4s"));
             Path log = Path.of(cluster.node(3).path("log").asString());
             await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("Started "));
-            assertThat(log).content().containsSubsequence("Warmed up", "Starting with the settings of the last start");
+            assertThat(log).content().containsSubsequence("Warmed up", "No member has answered");
         }
     }
 
