@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| The first read showed the copy's status | It started the look-up and did not wait for it | A read, list or repeated key waits up to 2 s for the look-up, and for the steps to catch up |
+| The first read showed the copy's status | It started the look-up and did not wait for it | A read, list or repeated key, an operator's too, waits up to 2 s for the look-up, and for the steps to catch up |
 | With the providers down, a charged order read `stuck` | The same | A stuck order gets 503 until it is known to be uncharged. So does one that is known to have been confirmed or cancelled |
 | A confirmed order whose capture had been refused was stuck with `hold_expired` | Its booking was judged by today's time | A capture in the ledger, even a refused one, confirms it again |
 | After an outage, a confirmed order whose capture was owed got stuck, and payment voided the hold under its booking | Only a capture kept an order from sticking, and payment voided a key that it had not looked up | Any ending in the ledger sets the step going again. Payment leaves such a key until intake has seen that no booking rests on it |

@@ -187,6 +187,10 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
         if call.status:
             known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
             verdicts.expect("D5", known, "an answer that this request should not get", call)
+        if call.code == "turned_down":
+            restarted = any(fault.restarts_all and fault.start < call.end for fault in evidence.node_faults)
+            refused = evidence.orders[call.order].first("declined", "out_of_stock", "undeliverable") < call.end
+            verdicts.expect("D5", restarted and refused, "turned_down with no restart of all or no such verdict", call)
 
 
 CHECKS = (

@@ -58,6 +58,23 @@ class BeyondARestoreTest {
     }
 
     @Test
+    void norInTheAnswerToARepeatedReplay() {
+        Exchange answer = outcome(SMALL, shop -> {
+            SeenOrder order = stuckAtPayment(shop);
+            shop.intervene("replay", order, "first");
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.intervene("replay", order);
+            shop.idle(5);
+            restore(shop, copy, "refuse lookup");
+            return shop.intervene("replay", order, "first");
+        });
+
+        assertThat(answer.getProblem()).isEqualTo("unavailable");
+    }
+
+    @Test
     @ExpectedToFail(
             value = "with no provider to ask, an order that is moving shows the copy's status",
             withExceptions = AssertionError.class)

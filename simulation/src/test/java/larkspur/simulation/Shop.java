@@ -141,7 +141,10 @@ final class Shop {
 
     /** Replays or cancels an order, and returns the first answer. */
     Exchange intervene(String verb, SeenOrder order) {
-        String key = "action-" + world.clients.history().size();
+        return intervene(verb, order, "action-" + world.clients.history().size());
+    }
+
+    Exchange intervene(String verb, SeenOrder order, String key) {
         return world.insist(
                 verb,
                 then -> world.clients.intervene(

@@ -1,5 +1,6 @@
 package larkspur.intake.operator;
 
+import java.util.List;
 import java.util.Optional;
 import larkspur.intake.orders.Interventions;
 import larkspur.intake.orders.StoredOrder;
@@ -30,7 +31,8 @@ public final class OrderActions {
             return elsewhere.setRepeated(repeated);
         }
         if (repeated) {
-            return Reply.newBuilder().setOrder(order.get().show()).setRepeated(true);
+            return Storefront.vetted(
+                    Reply.newBuilder().setOrder(order.get().show()).setRepeated(true), List.of(order.get()));
         }
         boolean changesNothing = verb == Verb.REPLAY && order.get().letterCount() == 0;
         Optional<Refusal> refusal = Interventions.apply(verb, order.get());

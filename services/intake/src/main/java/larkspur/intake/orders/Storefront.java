@@ -175,7 +175,7 @@ public final class Storefront {
     }
 
     /** After a cold start, the orders that a reply shows may have ended in a time which a restore has forgotten. */
-    private static Reply.Builder vetted(Reply.Builder reply, List<StoredOrder> shown) {
+    public static Reply.Builder vetted(Reply.Builder reply, List<StoredOrder> shown) {
         for (StoredOrder order : shown) {
             if (Reconciler.withholds(order) && !reply.hasRefusal()) {
                 return refuse(Refusal.NOT_RECONCILED).setProvisional(true);
