@@ -21,3 +21,6 @@ power cut in an outage would hide every waiting order from its owner. `BeyondARe
 
 An order that was stuck on a call in doubt, was replayed, adopted that call's verdict and ended, may have left no other trace: no void after a rejection, no capture after a booking. Its ledger is that of an order which nobody replayed, so it reads `stuck`. A
 rejected one [can't be cancelled](bug-restore-swaps-endings.md). A booked one can, since a booking in doubt could otherwise never be cancelled after a restart.
+
+An independent model tester of this change found that a rejected order stays `stuck` if it was pending in the copy and payment is down for a budget after the restore. It must get stuck then, as after a plain restart. Setting it going by itself [was tried](bug-22-restart-in-an-outage.md#what-the-fix-broke), and
+counts a replay that nobody asked for. That is now done only for a booking or a capture, where money is at stake. A replay rejects it again, and a cancellation is refused. `BeyondARestoreTest.aRejectedOrderThatGetsStuckBeforeItsLookUpIsRejectedAgain` is expected to fail.

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,28 @@ class BeyondARestoreTest {
         });
 
         assertThat(answer.getOrdersList()).extracting(SeenOrder::getCharge).containsExactly("uncharged");
+    }
+
+    @Test
+    @ExpectedToFail(value = "it was shown as stuck, which only an operator ends", withExceptions = AssertionError.class)
+    void aRejectedOrderThatGetsStuckBeforeItsLookUpIsRejectedAgain() {
+        String status = outcome(SMALL, shop -> {
+            shop.world.providers.put(Provider.WAREHOUSE, "stock/TEAPOT", "{'units':0}");
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            shop.idle(10);
+            shop.world.backups.restore(
+                    copy, () -> shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]"));
+            shop.awaitNodes();
+            awaitStuck(shop, order);
+            shop.heal();
+            shop.idle(70);
+            return shop.read(order).getStatus();
+        });
+
+        assertThat(status).isEqualTo("rejected");
     }
 
     /** The others' leaders change too, and so know only what they have stored. */

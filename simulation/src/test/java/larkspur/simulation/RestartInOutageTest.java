@@ -151,6 +151,22 @@ class RestartInOutageTest {
         });
     }
 
+    /** A backlog can keep a look-up from its turn for as long. */
+    @Test
+    void aDeclineWhoseLookUpGetsNoAnswerNeedsNoOperator() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+            request.getPlaceBuilder().setPaymentToken("tok_decline");
+            SeenOrder order = shop.ask(request).getOrders(0);
+            restoreWith(shop, shop.world.backups.take(), WAREHOUSE);
+            shop.idle(360);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            shop.heal();
+        });
+    }
+
     /** Each time that it is handled, it is written anew. */
     @Test
     void newsThatWaitsForALookUpBacksOff() {

@@ -146,6 +146,26 @@ class UncheckedClockTest {
         assertThat(executed).containsExactly("authorize", "reserve");
     }
 
+    @Test
+    void aCallThatWaitedOnlyForTheTimeCastsNoDoubtOnItsOrder() {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':86400}");
+            shop.fail("refuse reserve");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            RestoreTest.awaitStuck(shop, order);
+            restartBehindWithPaymentSilent(shop);
+            shop.intervene("replay", order);
+            shop.idle(30);
+
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getHold)
+                    .containsExactly("stuck", "held");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            shop.heal();
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+        });
+    }
+
     /** One at a time, so that it is no cold start. */
     private static void restartBehindWithPaymentSilent(Shop shop) {
         shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'hang'}]");

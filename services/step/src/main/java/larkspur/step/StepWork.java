@@ -213,7 +213,8 @@ public final class StepWork {
     private void park(Call call, Reason reason, String error, boolean holdVoided) {
         step.count(call);
         // The order has been looked up for a call of this incarnation, however much else the step has missed.
-        boolean unchecked = call.incarnation() != step.tx.incarnation();
+        // A step that is not behind wanted the look-up only for the provider's time.
+        boolean unchecked = step.behind && call.incarnation() != step.tx.incarnation();
         // A booking may rest on a first hold that a restore has forgotten, so that is voided only at intake's word.
         boolean mayBeInUse = unchecked && CallRequest.in(call).renewedIn() == 0 && reason == Reason.PAYMENT_UNAVAILABLE;
         if (call.inDoubt() && step.rules.isRepeatable() && !mayBeInUse) {

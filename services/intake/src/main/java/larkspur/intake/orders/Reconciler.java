@@ -296,7 +296,7 @@ public final class Reconciler {
         order.tx().defer(news);
     }
 
-    private static boolean mayWait(StoredOrder order, Message news) {
+    static boolean mayWait(StoredOrder order, Message news) {
         return news.deferredMillis(order.tx().elapsedMillis()) < Caller.LOOK_UP_PATIENCE.toMillis();
     }
 

@@ -8,20 +8,26 @@ import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.Status;
+import larkspur.rules.Message;
 
 /** Decides what the news that a provider has turned an order down does: it rejects the order, unless that had another ending before a restore. */
 final class Rejections {
     private Rejections() {}
 
-    /** The order may have been cancelled since its copy, and the mark of that be at a provider which the step has not asked. */
+    /**
+     * The order may have been cancelled since its copy. A warehouse step has just asked both providers, unless its news has waited, but
+     * payment's has not asked the warehouse. If the look-up takes too long the rejection stands, since it is true and undoes as much.
+     */
     static void turnedDown(OrderWork work, Step step, Outcome outcome, Reason reason) {
         StoredOrder order = StoredOrder.get(work.tx(), work.subject());
         Ending found = order.state().foundEnding;
         if (order.state().isFinal()) {
             return;
         }
-        if (work.reconcile() && Reconciler.isBehind(order)) {
-            Reconciler.awaitLookUp(order, Objects.requireNonNull(work.cause()), step);
+        Message news = Objects.requireNonNull(work.cause());
+        boolean unchecked = work.reconcile() && (step == Step.PAYMENT || news.isOld() || news.isRepeated());
+        if (unchecked && Reconciler.isBehind(order) && Reconciler.mayWait(order, news)) {
+            Reconciler.awaitLookUp(order, news, step);
         } else if (found == Ending.ENDED_CANCELLED) {
             calledOff(order, false);
         } else if (step == Step.PAYMENT && (order.state().replays > 0 || found == Ending.RENEWAL_DECLINED)) {
