@@ -212,7 +212,9 @@ class DamagedCopiesTest {
             SimulatedDisk disk = office.cluster.disk(node);
             SimulatedDisk backup = disk.backUp();
             disk.delete("log");
-            assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("The log is missing");
+            for (int start = 0; start < 2; start++) {
+                assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("The log is missing");
+            }
             disk.overlay(backup);
         }
         office.nodes.forEach(office.cluster::start);
