@@ -20,6 +20,7 @@ I had meant to limit resets, as other servers do. They were the cheapest of the 
 So those connections share a tenth of the loop's time, whatever they send, and handshakes have a thread of their own. The tests are `StrangersTest` and `TlsTest.aCallersHandshakeWaitsOffTheLoop`.
 
 **A flood of new connections** stayed open for a while: a connection was charged after each read, and one read can bring over a thousand requests. `StrangersInput` now passes such input on 64 bytes
-at a time, and holds the rest back during a rest. A new connection gets its first request, or 4 KiB, with no rest, so a caller with a key doesn't wait. Accepting is not slowed, as that would
+at a time, and holds the rest back during a rest. It rests only between requests, or after 16 KiB. At first it could rest after any slice, and an independent model tester found that beside 1,000 keyless pollers
+an order with a key then took 5 to 20 s (`aConnectionRestsAfterEachRequestWithoutAKeyAndNotWithinOneThatHasIt`). Accepting is not slowed, as that would
 let a flood shut out new callers that have keys. With four processes that opened about 800 connections a second, each with 1,100 requests,
 a read with a key on a new connection took 9.7 s before, and 13 ms in the median and 39 ms at worst after. One run each. The test is `StrangersTest.aNewConnectionRestsBeforeItHasTakenMuch`.

@@ -53,7 +53,7 @@ final class FencingTokens {
         Known known = byShard.get(shard);
         Placing placing = new Placing(call, shard, order.setFencingToken(known == null ? 0 : known.token), then);
         if (known != null && loop.nanoTime() - known.learnedNanos < STRAGGLING.toNanos()) {
-            loop.schedule(LateWrites.HANG_UP_DELAY, placing);
+            LateWrites.afterHangUps(loop, placing);
         } else {
             placing.run();
         }
@@ -90,7 +90,7 @@ final class FencingTokens {
             }
             if (loop.nanoTime() - sentNanos < YOUNG.toNanos()) {
                 order.setFencingToken(reply.getFencingToken());
-                loop.schedule(LateWrites.HANG_UP_DELAY, this);
+                LateWrites.afterHangUps(loop, this);
             } else {
                 then.accept(Cluster.Undecided.UNAVAILABLE);
             }

@@ -6,7 +6,7 @@ import larkspur.platform.Loop;
 /** Drops the writes that lay in a socket while the node stood still, if their callers have gone or have waited too long. */
 final class LateWrites {
     /** A caller's hang-up lies behind its request. This is two of the longest ticks, in which a busy socket is read again. */
-    static final Duration HANG_UP_DELAY = Duration.ofMillis(25);
+    private static final Duration HANG_UP_DELAY = Duration.ofMillis(25);
 
     /** A proxy may hide that its caller has gone. By now the Java client has given a try up. */
     private static final Duration DEADLINE = Duration.ofSeconds(5);
@@ -27,7 +27,7 @@ final class LateWrites {
         } else if (pause.compareTo(DEADLINE) >= 0) {
             drop(call);
         } else {
-            loop.schedule(HANG_UP_DELAY, () -> {
+            afterHangUps(loop, () -> {
                 if (call.isAbandoned()) {
                     drop(call);
                 } else {
@@ -35,6 +35,14 @@ final class LateWrites {
                 }
             });
         }
+    }
+
+    /**
+     * Runs the task once a hang-up behind the present request would be known. One long turn may use up the delay, so a second timer
+     * lets the sockets be read again, and the task then queues behind what they have reported.
+     */
+    static void afterHangUps(Loop loop, Runnable task) {
+        loop.schedule(HANG_UP_DELAY, () -> loop.schedule(Duration.ZERO, () -> loop.execute(task)));
     }
 
     private static void drop(Call call) {

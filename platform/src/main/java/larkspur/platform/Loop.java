@@ -7,6 +7,11 @@ public interface Loop {
     /** Monotonic time. Only differences mean anything. */
     long nanoTime();
 
+    /** How many connections it has ever accepted while more may have been waiting behind them. */
+    default long acceptedFromBacklog() {
+        return 0;
+    }
+
     /** Runs the task on the loop, after the current one. The only method here that other threads may call. */
     void execute(Runnable task);
 

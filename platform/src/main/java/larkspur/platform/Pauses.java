@@ -11,11 +11,16 @@ public final class Pauses {
     /** How long the loop must have run before the input that gathered during a pause counts as read. */
     private static final int CATCH_UP_BEATS = 5;
 
+    /** Twice what a listener queues. Connections beyond it came after the pause, and a flood of them must not prolong it. */
+    private static final int MOST_QUEUED = 8192;
+
     private final Loop loop;
     private final long[] lateNanos = new long[CATCH_UP_BEATS];
     private int next;
     private long latestNanos;
     private long dueNanos;
+    private long accepted;
+    private long acceptedBeforePause;
 
     public Pauses(Loop loop) {
         this.loop = loop;
@@ -28,10 +33,22 @@ public final class Pauses {
         return nanos < SHORTEST.toNanos() ? Duration.ZERO : Duration.ofNanos(nanos);
     }
 
+    /** A slow node may take many beats to accept the connections that gathered, and their requests are as old as the pause. */
+    private boolean isReadingBacklog() {
+        return latestNanos >= SHORTEST.toNanos()
+                && loop.acceptedFromBacklog() > accepted
+                && accepted - acceptedBeforePause < MOST_QUEUED;
+    }
+
     private void awaitBeat() {
         dueNanos = loop.nanoTime() + BEAT.toNanos();
         loop.schedule(BEAT, () -> {
-            lateNanos[next] = loop.nanoTime() - dueNanos;
+            long late = loop.nanoTime() - dueNanos;
+            if (late >= SHORTEST.toNanos() && late >= latestNanos) {
+                acceptedBeforePause = accepted;
+            }
+            lateNanos[next] = isReadingBacklog() ? Math.max(late, latestNanos) : late;
+            accepted = loop.acceptedFromBacklog();
             next = (next + 1) % CATCH_UP_BEATS;
             latestNanos = Arrays.stream(lateNanos).max().orElseThrow();
             awaitBeat();

@@ -39,7 +39,7 @@ final class Caller extends ByteToMessageDecoder {
     private @Nullable Protocol protocol;
     private boolean lacksTls;
     private boolean vouchedFor;
-    private boolean asked;
+    private long requests;
     private boolean resting;
     private long heldBytes;
     private long heldUnsentBytes;
@@ -95,12 +95,12 @@ final class Caller extends ByteToMessageDecoder {
     }
 
     void noteRequest() {
-        asked = true;
+        requests++;
     }
 
-    /** Whether a request of its has reached the handler. */
-    boolean hasAsked() {
-        return asked;
+    /** How many have reached the handler. */
+    long requests() {
+        return requests;
     }
 
     boolean isResting() {

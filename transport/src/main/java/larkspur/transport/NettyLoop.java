@@ -47,6 +47,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     private final Queue<Runnable> ownTasks = new ArrayDeque<>();
     private boolean draining;
     private long lagNanos;
+    private long acceptedFromBacklog;
 
     /** Starts the thread, which keeps the process alive until the loop is closed. */
     public NettyLoop(String threadName) {
@@ -94,6 +95,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
     @Override
     public long nanoTime() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long acceptedFromBacklog() {
+        return acceptedFromBacklog;
+    }
+
+    void countAcceptedFromBacklog(int connections) {
+        acceptedFromBacklog += connections;
     }
 
     /** A closed loop drops the task: other threads may finish their work after it. */

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
@@ -48,6 +49,7 @@ final class Sockets {
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_IN_A_TURN))
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, readBuffers(LEAST_READ_BYTES, MOST_BYTES_IN_A_TURN))
+                .handler(new BacklogCounter(loop))
                 .childHandler(onRegistered(accepted))
                 .register()
                 .channel();
@@ -133,5 +135,28 @@ final class Sockets {
                 action.accept(channel);
             }
         };
+    }
+
+    /** Tells the loop of turns in which a listener may have left connections in its queue. */
+    private static final class BacklogCounter extends ChannelInboundHandlerAdapter {
+        private final NettyLoop loop;
+        private int inTurn;
+
+        BacklogCounter(NettyLoop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext ctx, Object connection) {
+            inTurn++;
+            ctx.fireChannelRead(connection);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext ctx) {
+            loop.countAcceptedFromBacklog(inTurn >= ACCEPTS_IN_A_TURN ? inTurn : 0);
+            inTurn = 0;
+            ctx.fireChannelReadComplete();
+        }
     }
 }

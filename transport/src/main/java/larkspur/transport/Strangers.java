@@ -6,7 +6,7 @@ import java.time.Duration;
  * Keeps the connections that have shown no key to a tenth of the loop's time between them, whatever they send: requests, resets or
  * pings. Past that share each rests in proportion to what it has just cost, so one that asks little hardly waits.
  */
-final class Strangers {
+class Strangers {
     private static final int PARTS_OF_TIME = 10;
 
     /** Enough for a crowd's health checks and pages at one moment, and less than makes a node count as overloaded. */

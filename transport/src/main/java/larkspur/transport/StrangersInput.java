@@ -17,8 +17,8 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
     /** A few of the shortest requests. */
     private static final int SLICE_BYTES = 64;
 
-    /** A new connection doesn't rest within its first request, which may have a key, unless that is longer than this. */
-    private static final int GRACE_BYTES = 4096;
+    /** It rests between requests, since the next may have a key, and otherwise only after this much input. */
+    private static final int GRACE_BYTES = 16 << 10;
 
     private final Caller caller;
     private final Strangers strangers;
@@ -27,7 +27,12 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
     /** Buffers, and perhaps the end of the input. */
     private final Queue<Object> held = new ArrayDeque<>();
 
+    /** Since it was last charged. */
     private long passedBytes;
+
+    private long readBytes;
+    private long owedNanos;
+    private long requestsCharged;
     private long chargedUntil;
 
     private StrangersInput(Caller caller, Strangers strangers) {
@@ -84,16 +89,24 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
         caller.hold(-length);
         passedBytes += length;
         ctx.fireChannelRead(slice);
-        charge();
+        charge(passedBytes);
     }
 
-    private void charge() {
-        if (caller.isVouchedFor() || caller.isResting() || !(caller.hasAsked() || passedBytes >= GRACE_BYTES)) {
+    private void charge(long bytes) {
+        long now = loop.nanoTime();
+        owedNanos += now - chargedUntil;
+        chargedUntil = now;
+        if (caller.isVouchedFor()
+                || caller.isResting()
+                || caller.hasNeverSpoken()
+                || (caller.requests() == requestsCharged && bytes < GRACE_BYTES)) {
             return;
         }
-        long from = chargedUntil;
-        chargedUntil = loop.nanoTime();
-        Duration rest = strangers.charge(from, chargedUntil);
+        Duration rest = strangers.charge(now - owedNanos, now);
+        requestsCharged = caller.requests();
+        owedNanos = 0;
+        passedBytes = 0;
+        readBytes = 0;
         if (!rest.isZero()) {
             caller.setResting(true);
             loop.schedule(rest, this::wake);
@@ -116,11 +129,12 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext ctx, Object bytes) {
             chargedUntil = loop.nanoTime();
+            readBytes += ((ByteBuf) bytes).readableBytes();
             ctx.fireChannelRead(bytes);
             if (caller.isVouchedFor()) {
                 ctx.pipeline().remove(this);
             } else {
-                charge();
+                charge(readBytes);
             }
         }
     }

@@ -1,5 +1,6 @@
 package larkspur.transport;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -68,6 +69,35 @@ class StrangersTest {
                 client.roundTrip();
             }
             assertThat(beforeAnyRest.get()).isLessThan(100);
+        }
+    }
+
+    @Test
+    void aConnectionRestsAfterEachRequestWithoutAKeyAndNotWithinOneThatHasIt() throws IOException {
+        try (Rig rig = new Rig()) {
+            AtomicInteger rests = new AtomicInteger();
+            HttpServer server = rig.serve(exchange -> {
+                if (exchange.request().path().equals("/key")) {
+                    exchange.vouch();
+                }
+                Rig.echo(exchange);
+            });
+            rig.loop.call(() -> server.strangers = new Strangers(0) {
+                @Override
+                Duration charge(long from, long until) {
+                    rests.incrementAndGet();
+                    return Duration.ofMillis(1);
+                }
+            });
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                String keyless = "GET /" + "x".repeat(100) + " HTTP/1.1\r\n\r\n";
+                String keyed =
+                        "POST /key HTTP/1.1\r\nConnection: close\r\nContent-Length: 6000\r\n\r\n" + "x".repeat(6000);
+                socket.getOutputStream().write((keyless.repeat(10) + keyed).getBytes(ISO_8859_1));
+                assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+                        .contains("POST /key");
+            }
+            assertThat(rests).hasValue(10);
         }
     }
 
