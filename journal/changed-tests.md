@@ -167,7 +167,7 @@ Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` rea
 `ProviderClockTest` had two cases about one time for all regions. One case now requires each region's own.
 
 `StrangersTest.aNewConnectionRestsBeforeItHasTakenMuch` counted every request that was handled while no connection rested, which a server that handles none during a rest can't keep low.
-It now counts those before the first rest. The flood and the limit of 100 are the same. Nobody else has read the change.
+It now counts those before the first rest. The flood and the limit of 100 are the same. An independent model tester found that looser, since a connection that rests only once would pass. `aConnectionRestsAfterEachRequestWithoutAKeyAndNotWithinOneThatHasIt` now counts every rest.
 
 ## A restart may settle the letter of a charged order
 
