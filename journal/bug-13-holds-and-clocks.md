@@ -35,9 +35,11 @@ and its blame of payment were there already. News of a booking waits in the same
 **Cost.** A node that starts in a whole outage of payment reserves and books nothing until it ends, and its orders can get stuck. Each node probes every region and not one in turn, and the warehouse once at its start.
 
 **What the fix broke.** An independent model tester of this change found that a call which was given up while it waited for the time counted as one from before a cold start. After one node's restart its order read 503 and could not be cancelled. Only a step that
-is behind now says so (`UncheckedClockTest.aCallThatWaitedOnlyForTheTimeCastsNoDoubtOnItsOrder`).
+is behind now says so (`UncheckedClockTest.aCallThatWaitedOnlyForTheTimeCastsNoDoubtOnItsOrder`). And a booking that had waited five minutes for the time was parked. It is now judged by the estimate (`aBookingThatWaitsForTheTimeNeedsNoOperator`).
 
 **A lead that did not hold.** A `Date` that is an hour behind `expires_at` gets nothing booked on an ended hold, since the warehouse refuses by `Execute-Before` (`UncheckedClockTest`). The margin is lost.
 
 **What can't be had.** With both providers silent, two starts on one copy differ only in the nodes' clocks. The second can't know what the first showed, so if the clocks were ahead at the first, its version is lower. Only a 503 for every open order would
 avoid that, after every plain restart in such an outage too. `AcrossRestoresTest.norWhileBothProvidersAre` is expected to fail.
+
+**A lead that is not reproduced.** A tester once saw `held` 2 to 5 s past a hold's end. By the code, a simulator that has stalled dates its first answers from before the stall, and a node follows that `Date` back until the next answer.

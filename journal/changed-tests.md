@@ -162,8 +162,8 @@ pending at the restart two cases now require a 503, and then a 202 once the prov
 ## A stuck order that may have been charged answers 503
 
 Three tests in `RestoreTest`, `RestartInOutageTest` and `BeyondARestoreTest` read a stuck order with `charge: unknown`. That [could be a confirmed order](bug-restore-shows-the-copy.md), so they now require the 503.
-`aConfirmedOrderNeverReadsStuckAgain` required `confirmed` with every look-up refused, which nothing could know, and requires the 503 too. `aVersionIsNeverUsedAgainThoughTheSameCopyIsRestoredTwice` lets its stuck order be looked up.
-`LateBookingTest` takes the 503 as the sign that a cancelled order has been looked up, and a dead letter as the sign of a stuck one.
+`aConfirmedOrderNeverReadsStuckAgain` required `confirmed` with every look-up refused, which nothing could know, and requires the 503 too. `aVersionIsNeverUsedAgainThoughTheSameCopyIsRestoredTwice` requires that its stuck order is not shown, and then checks its version once it has been looked up.
+`LateBookingTest` takes two answered look-ups and a 503 from a shard that is up as the sign that a cancelled order has been looked up, and a dead letter as the sign of a stuck one.
 `ProviderClockTest` had two cases about one time for all regions. One case now requires each region's own.
 
 `StrangersTest.aNewConnectionRestsBeforeItHasTakenMuch` counted every request that was handled while no connection rested, which a server that handles none during a rest can't keep low.

@@ -130,6 +130,32 @@ class BeyondARestoreTest {
         assertThat(status).isEqualTo("rejected");
     }
 
+    /** The new hold has ended by the time that intake hears of it. */
+    @Test
+    @ExpectedToFail(
+            value = "intake takes that hold for one from before the restart",
+            withExceptions = AssertionError.class)
+    void aReplayMakesOneHoldAfterARestartToo() {
+        List<String> executed = outcome(SMALL, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            awaitStuck(shop, order);
+            shop.heal();
+            shop.idle(70);
+            List<String> before = restore(shop, shop.world.backups.take());
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':1}");
+            shop.world.fleet.poison().failEvents("intake", true);
+            shop.intervene("replay", order);
+            shop.world.simulation.runFor(Duration.ofMillis(1300));
+            shop.world.fleet.poison().failEvents("intake", false);
+            shop.idle(20);
+            return shop.executed().stream().skip(before.size()).toList();
+        });
+
+        assertThat(executed).filteredOn("authorize"::equals).hasSizeLessThan(2);
+    }
+
     /** The others' leaders change too, and so know only what they have stored. */
     @ParameterizedTest
     @ValueSource(strings = {"intake", "payment", "stock", "shipping"})

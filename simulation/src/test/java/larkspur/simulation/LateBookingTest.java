@@ -80,8 +80,13 @@ class LateBookingTest {
             shop.world.backups.restore(copy);
             STEPS.forEach(node -> shop.world.fleet.cluster().process(node).pause());
             shop.idle(10);
+            long before = lookUps(shop);
             shop.readOnce(order);
             shop.idle(5);
+            assertThat(lookUps(shop) - before).as("intake's look-ups").isGreaterThanOrEqualTo(2);
+            assertThat(shop.backlog("moving"))
+                    .as("its shard answers, and has not ended it")
+                    .isEqualTo(1);
             assertThat(shop.readOnce(order).getProblem())
                     .as("once its look-up has shown that it is not pending")
                     .isEqualTo("unavailable");
@@ -163,6 +168,12 @@ class LateBookingTest {
         shop.world.fleet.poison().failEvents("intake", false);
         assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
         shop.idle(15);
+    }
+
+    private static long lookUps(Shop shop) {
+        return shop.world.providers.calls().stream()
+                .filter(call -> call.getResult().equals("looked_up"))
+                .count();
     }
 
     private static void thawIntake(Shop shop) {

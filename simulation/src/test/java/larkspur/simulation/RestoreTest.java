@@ -292,8 +292,14 @@ class RestoreTest {
             end(shop, order, state, Ending.CAPTURED);
             for (int restores = 0; restores < 2; restores++) {
                 long latest = shop.read(order).getVersion();
-                // A stuck order is shown only once it has been looked up.
-                restore(shop, copy, state.is("STUCK") ? "refuse capture" : "refuse lookup");
+                restore(shop, copy, "refuse lookup");
+                if (state.is("STUCK")) {
+                    assertThat(shop.readOnce(order).getOrdersList())
+                            .as("what is shown before its look-up")
+                            .isEmpty();
+                    shop.fail("refuse capture");
+                    shop.idle(PARKING_SECONDS);
+                }
                 assertThat(shop.read(order).getVersion()).isGreaterThan(latest);
                 goOn(shop, order);
                 shop.idle(90);

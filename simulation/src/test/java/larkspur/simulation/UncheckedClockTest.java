@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
+import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -163,6 +166,39 @@ class UncheckedClockTest {
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             shop.heal();
             shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+        });
+    }
+
+    @Test
+    void aBookingThatWaitsForTheTimeNeedsNoOperator() {
+        List<Integer> intake = List.of(0, 1, 2);
+        List<Integer> steps = List.of(3, 4, 5);
+        Plan apart = Plan.scripted(
+                        Collections.nCopies(6, ""),
+                        1,
+                        1000,
+                        Duration.ofMinutes(15),
+                        Duration.ofSeconds(1),
+                        SimulatedCluster.SMALL,
+                        2)
+                .with(Map.of("intake", intake, "payment", steps, "stock", steps, "shipping", steps), List.of());
+        Shop.run(apart, Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':86400}");
+            shop.fail("refuse book");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
+            for (int node : intake) {
+                shop.world.fleet.cluster().kill(node);
+                shop.world.fleet.startIfDead(node);
+                shop.awaitNodes();
+            }
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
+            shop.idle(420);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+            shop.heal();
+            shop.idle(70);
         });
     }
 

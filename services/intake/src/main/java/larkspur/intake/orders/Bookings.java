@@ -30,7 +30,9 @@ final class Bookings {
         boolean setAside = news.isOld() || news.isRepeated();
         long expiresAt =
                 setAside && order.state().holdExpiresAt != 0 ? order.state().holdExpiresAt : booked.holdExpiresAt();
-        if ((setAside && Reconciler.isBehind(order)) || (expiresAt != 0 && !order.knowsProviderTime())) {
+        // If payment stays silent, the warehouse's time must do. An outage there makes no booked order stuck.
+        boolean awaitsTime = expiresAt != 0 && !order.knowsProviderTime() && Reconciler.mayWait(order, news);
+        if ((setAside && Reconciler.isBehind(order)) || awaitsTime) {
             Reconciler.awaitLookUp(order, news, Step.SHIPPING);
         } else if (Reconciler.wasConfirmed(order)) {
             // It was confirmed in time. If its hold has ended since, its capture says so.
