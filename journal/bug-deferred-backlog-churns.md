@@ -10,4 +10,6 @@
 
 **Test.** `RestartInOutageTest.newsThatWaitsForALookUpBacksOff`.
 
+In one run of the tester's script with 150,000 orders, writes peaked at 137 MB/s at the budget's end, and were about 6 MB/s from 90 s later. The orders were stuck 346 s after their budget.
+
 **Cost.** When the providers return after minutes, such an order can take a minute longer to move, and it can get stuck up to 32 s after its five minutes.
