@@ -11,11 +11,24 @@ import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A look-up doesn't list closed keys, so after a restore a step sends those again. */
 class ClosedKeysTest {
     @Test
     void aProviderThatBlocksEveryKeyIsBackedOffFrom() {
+        assertThat(callsUntilStuck(false)).isLessThan(15);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore may have forgotten the closing of those keys",
+            withExceptions = AssertionError.class)
+    void alsoAfterARestartOfAllNodes() {
+        assertThat(callsUntilStuck(true)).isLessThan(15);
+    }
+
+    private static int callsUntilStuck(boolean restarted) {
         AtomicInteger calls = new AtomicInteger();
         Plant blocking = new Plant() {
             @Override
@@ -33,11 +46,15 @@ class ClosedKeysTest {
         };
         Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 2), blocking));
         shop.awaitNodes();
+        if (restarted) {
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+        }
         SeenOrder order = shop.place(1).getFirst().getOrders(0);
         shop.idle(60);
 
         assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
-        assertThat(calls).hasValueLessThan(15);
+        return calls.get();
     }
 
     @Test
