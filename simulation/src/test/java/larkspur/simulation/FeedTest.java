@@ -190,6 +190,40 @@ class FeedTest {
     }
 
     @Test
+    void aRestoreReadsBackATopicThatHasGrownSinceTheBackup() {
+        hearsAfterGrowthAndARestore(_ -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "the bookmark keeps the old topic's offsets", withExceptions = AssertionError.class)
+    void soItDoesIfTheTopicWasMadeAgainBeforeTheBackup() {
+        hearsAfterGrowthAndARestore(Topic::makeAgain);
+    }
+
+    private static void hearsAfterGrowthAndARestore(Consumer<Topic> beforeTheBackup) {
+        withFeed((shop, topic) -> {
+            shop.sell(1);
+            drain(shop);
+            beforeTheBackup.accept(topic);
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(2);
+            Backups.Copy beforeItSticks = shop.world.backups.take();
+            shop.idle(30);
+            // Each adds at least one event, and each of the first second's orders had five.
+            shop.sell(6);
+            shop.idle(2);
+            shop.world.backups.restore(beforeItSticks, shop::heal);
+            shop.awaitNodes();
+            drain(shop);
+
+            assertThat(topic.eventsOf(order))
+                    .extracting(FeedEvent::getKind)
+                    .contains(FeedEvent.Kind.ORDER_STUCK, FeedEvent.Kind.PAYMENT_AUTHORIZED);
+        });
+    }
+
+    @Test
     void whatItHasHeardIsNotToldAgainThoughTheSameCopyIsRestoredTwice() {
         withFeed((shop, topic) -> {
             shop.fail("refuse book");

@@ -78,6 +78,12 @@ final class Topic implements Plant {
         logStart = log.size();
     }
 
+    /** It is deleted and created again, so its offsets start from 0. Consumers still remember what it held. */
+    void makeAgain() {
+        log.clear();
+        logStart = 0;
+    }
+
     int repeats() {
         return repeats;
     }
