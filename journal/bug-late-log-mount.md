@@ -15,6 +15,9 @@ Neither writes a frame first, so the next start refuses too, and the log can be 
 Each store's folder now names the replica's last epoch, which the log holds too. A start is refused if rows are ahead of an undamaged log that has an earlier epoch, or another and no entries.
 Refusing whenever rows are ahead would have been simpler, but a crash after a snapshot and a copy of a running node leave that too.
 
+**A third tester** started on the moved log's original before the next checkpoint, when the rows were not yet ahead of it. A log whose epoch is earlier than every noted one is now refused whatever the rows say.
+A copy of a running node is then refused too, if the node began a new epoch between the copying of its log and that of its stores.
+
 **Tests.** `DamagedCopiesTest.nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints`, `norFromAnotherLogThatLayUnderTheMount` and `aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts`.
 
 **Cost.** A node that has really lost only its log no longer mends itself. The operator empties its folder, as for any lost disk.

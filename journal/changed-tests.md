@@ -132,12 +132,12 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 
 | Change | Why | The readers' objection | State |
 |---|---|---|---|
-| `Excuses.followsForgottenReplay` counts a bulk job | A job in the lost time made a hold (seed 36208), and a job names no order | Any job, even a refused or filtered one, covers every order | A job that was not sent or matched nothing no longer counts, and a second hold now needs such a replay too, where any in the lost time passed. A job that took other orders still covers this one |
+| `Excuses.followsForgottenReplay` counts a bulk job | A job in the lost time made a hold (seed 36208), and a job names no order | Any job, even a refused or filtered one, covers every order | A job that was not sent, was refused or matched nothing no longer counts, and a second hold now needs such a replay too, where any in the lost time passed. A job that took other orders still covers this one |
 | The outside check lets `replays` rise on a confirmed order, and exceed its events | A failed capture's replay now counts, and makes no event | It isn't tied to a refused capture | Both now need a capture that the ledger shows as refused |
 | The simulation's `Topic`, the same | The same | It covered every confirmed order | Narrowed to failed captures |
 | `RestoreTest` allows a cancelled order one more hold if payment had never heard of it, and asks later | The mark is only at the warehouse. Orders now stick before their look-up | Commands at once after a restore are no longer sent there | Open |
 | `GrowthTest` without stalled writes | It failed 2 of 30 seeds at e63b189 | A fault was taken out | A second test has the stalls, and up to 60 s more for orders to leave |
-| `RandomFaultsTest` plants its late sync under 200 cuts of power, not 20 | The old log gave up everything over one lost frame, so 20 caught it in 20 of 20 seeds, and now in 11 | It is a changed workload, and shows a tenth of the sensitivity | Replaced: the sound cluster and the planted one both play the 20 cuts on all 25 seeds, and at least a fifth must catch it |
+| `RandomFaultsTest` plants its late sync under 200 cuts of power, not 20 | The old log gave up everything over one lost frame, so 20 caught it in 20 of 20 seeds, and now in 11 | It is a changed workload, and shows a tenth of the sensitivity | Replaced: the sound cluster and the planted one both play the 20 cuts on all 25 seeds, and at least a fifth must lose an acknowledged write |
 | `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | Open |
 | The simulation's shoppers always send a `Fencing-Token` | Bug 10 | Seeds no longer cover callers without one | A quarter of the customers now send none |
 
@@ -185,3 +185,7 @@ requires the refusal, and expects an open order's case to fail.
 The stubs of the client's and the load's tests give their errors the API's content type. Nobody else has read these changes.
 
 `LostDiskTest.aTransferFinishesAlthoughItOutlastsTheLog` required a store's folder to hold only `rows`. It now passes over the [file that names the epoch](bug-late-log-mount.md), and still allows nothing else. Nobody else has read the change.
+
+Independent model testers read most of the changes above, and did not run them. What they found looser was tightened again, but for these: the outside check lets `replays` rise by any amount after one refused capture;
+`StartingIT` no longer asserts that the last start's settings are used; and the tests that now need an operator's word or expect a 503 are as exact, for a weaker promise.
+Nobody has read the changes to `Closing.parkedOrders`, `LostDiskTest`, two cases of `SagaTest`, the one-service case of `BeyondARestoreTest`, or the tightenings that followed those readings.

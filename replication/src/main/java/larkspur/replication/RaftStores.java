@@ -93,11 +93,13 @@ public final class RaftStores implements Stores {
         List<Long> noted = folder.epochs();
         long logged = Epochs.latest(host.log, store, host.machine.node());
         long lastIndex = host.log.group(store).lastIndex();
+        // An epoch is noted only once the log holds it, so a log that ends before all of them is an old one.
+        boolean old = logged != Epochs.NONE && noted.stream().allMatch(epoch -> epoch > logged);
         // A log that was begun anew may have counted more starts than the right one, but then has no entries.
         return !noted.isEmpty()
                 && noted.stream().noneMatch(epoch -> epoch == logged || (epoch < logged && lastIndex > 0))
                 && host.log.damage().isEmpty()
-                && lastIndex < folder.lastCheckpoint().index();
+                && (old || lastIndex < folder.lastCheckpoint().index());
     }
 
     @Override

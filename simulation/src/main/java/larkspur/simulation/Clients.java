@@ -132,15 +132,17 @@ final class Clients {
                     JsonNode answer = result instanceof HttpResponse response && response.status() / 100 == 2
                             ? JsonMapper.shared().readTree(response.body())
                             : null;
-                    if (replays && (result instanceof HttpClient.NotSent || tookNothing(answer))) {
+                    if (replays && tookNothing(result, answer)) {
                         acceptedReplays.remove(job);
                     }
                     then.accept(answer);
                 });
     }
 
-    private static boolean tookNothing(@Nullable JsonNode job) {
-        return job != null && job.get("matched").asLong() == 0;
+    private static boolean tookNothing(HttpClient.Result result, @Nullable JsonNode job) {
+        return result instanceof HttpClient.NotSent
+                || (result instanceof HttpResponse response && response.status() / 100 == 4)
+                || (job != null && job.get("matched").asLong() == 0);
     }
 
     private void record(Exchange.Builder asked, HttpRequest request, Consumer<Exchange> then) {

@@ -7,6 +7,7 @@ import java.util.List;
 import larkspur.storage.Corruption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage on more than one disk of a group. The group may stop, but it never goes on without what it acknowledged. */
@@ -223,11 +224,11 @@ class DamagedCopiesTest {
 
     /** The log under the mount point was begun by starts without any mount, or left there when the log was moved. */
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void norFromAnotherLogThatLayUnderTheMount(boolean begunAnew) {
+    @CsvSource({"true, 10", "false, 10", "false, 0.5"})
+    void norFromAnotherLogThatLayUnderTheMount(boolean begunAnew, double secondsSinceTheMove) {
         List<SimulatedDisk> hidden = backUpAll();
         restartAll();
-        office.run(10);
+        office.run(secondsSinceTheMove);
         office.nodes.forEach(office.cluster::kill);
         List<SimulatedDisk> mounted = backUpAll();
         if (begunAnew) {

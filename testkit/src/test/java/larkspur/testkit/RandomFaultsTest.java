@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import larkspur.testkit.SimulatedNetwork.Conditions;
@@ -88,9 +87,9 @@ class RandomFaultsTest {
     /** Only a cut that takes the last frame from both nodes that hold it can show this, so not every seed does. */
     @Test
     void anAcknowledgementBeforeItsFsyncIsCaughtByTheSameCuts() {
-        assertThat(seeds().mapToObj(RandomFaultsTest::failureWithLateSyncs).filter(Objects::nonNull))
-                .hasSizeGreaterThanOrEqualTo((int) seeds().count() / 5)
-                .anySatisfy(failure -> assertThat(failure).hasMessageContaining("An acknowledged write is missing"));
+        assertThat(seeds().mapToObj(RandomFaultsTest::failureWithLateSyncs))
+                .filteredOn(failure -> String.valueOf(failure).contains("An acknowledged write is missing"))
+                .hasSizeGreaterThanOrEqualTo((int) seeds().count() / 5);
     }
 
     private static Throwable failureWithLateSyncs(long seed) {
