@@ -130,6 +130,31 @@ class BeyondARestoreTest {
         assertThat(status).isEqualTo("rejected");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "payment has no trace of the replay, and its answer frees a cancellation",
+            withExceptions = AssertionError.class)
+    void aConfirmedOrderCanNotBeCancelledWhileTheWarehouseIsDown() {
+        Exchange answer = outcome(SMALL, shop -> {
+            shop.fail("refuse reserve");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse capture");
+            shop.intervene("replay", order);
+            shop.idle(5);
+            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+            shop.world.backups.restore(
+                    copy, () -> shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse'}]"));
+            shop.awaitNodes();
+            shop.readOnce(order);
+            shop.idle(10);
+            return shop.intervene("cancel", order);
+        });
+
+        assertThat(answer.getHttpStatus()).isNotEqualTo(202);
+    }
+
     /** The new hold has ended by the time that intake hears of it. */
     @Test
     @ExpectedToFail(
