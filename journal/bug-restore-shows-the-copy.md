@@ -24,3 +24,6 @@ rejected one [can't be cancelled](bug-restore-swaps-endings.md). A booked one ca
 
 An independent model tester of this change found that a rejected order stays `stuck` if it was pending in the copy and payment is down for a budget after the restore. It must get stuck then, as after a plain restart. Setting it going by itself [was tried](bug-22-restart-in-an-outage.md#what-the-fix-broke), and
 counts a replay that nobody asked for. That is now done only for a booking or a capture, where money is at stake. A replay rejects it again, and a cancellation is refused. `BeyondARestoreTest.aRejectedOrderThatGetsStuckBeforeItsLookUpIsRejectedAgain` is expected to fail.
+
+An independent model tester found the same for an order that was only waiting at `book` in the backup, and was confirmed but not captured since. With both providers down past the budget and payment back first, it stays `stuck`
+until it is replayed, and can be cancelled. The cause is not traced, and this case has no test of its own yet.
