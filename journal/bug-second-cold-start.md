@@ -8,4 +8,4 @@
 
 **Not tried**, for lack of time: a peer's answer could name the term of its last cold start, and a doubt could end at one that is later than the asker's own start.
 
-**Test.** `SeedsTest.anOrderThatIsPlacedJustAfterTwoNodesRestartedIsNeverInDoubt`, expected to fail.
+**Test.** `ColdStartTest.aGateThatOpensAfterTheColdStartCausesNoSecondOne`, expected to fail.

@@ -11,7 +11,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The production code under a fixed set of seeds. {@code simulation/run} tries more. */
 class SeedsTest {
@@ -65,13 +64,6 @@ class SeedsTest {
             })
     void aSeedThatOnceFailedPasses(long seed) {
         assertPassed(Run.of(seed));
-    }
-
-    /** It has no scripted test yet, so a change that shifts the seed also makes this pass. */
-    @Test
-    @ExpectedToFail(value = "a gate that opens late starts its group cold again", withExceptions = AssertionError.class)
-    void anOrderThatIsPlacedJustAfterTwoNodesRestartedIsNeverInDoubt() {
-        assertThat(Run.of(1000386).report()).doesNotContain("no node has started since it was placed");
     }
 
     /** Another JVM has other identity hashes, and another order in its immutable sets and maps. */

@@ -12,6 +12,7 @@ import larkspur.replication.Stores;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a leader takes its group for one in which too few replicas stayed up. */
 class ColdStartTest {
@@ -138,6 +139,26 @@ class ColdStartTest {
         simulation.runFor(Duration.ofSeconds(3));
 
         assertThat(terms).isNotEmpty().noneMatch(Term::cold);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a gate that opens late starts its group cold again", withExceptions = AssertionError.class)
+    void aGateThatOpensAfterTheColdStartCausesNoSecondOne() {
+        NODES.forEach(cluster::start);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        terms.clear();
+        List.of(0, LATE).forEach(cluster::kill);
+        List.of(0, LATE).forEach(cluster::start);
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+        simulation.runFor(Duration.ofMillis(130));
+
+        // Only the late one's vote can elect the next leader.
+        simulation.network().cut(0, 2);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(terms).filteredOn(Term::cold).hasSize(1);
     }
 
     private void restore(int node, List<SimulatedDisk> copies) {
