@@ -186,7 +186,7 @@ final class ChaosCommand implements Callable<Integer> {
             List<Blow> schedule, List<Instant> times, List<Stalls.Stall> all, Fleet fleet, PrintWriter out) {
         var table = new Table("#", "FAULT", "LONGEST STALL OF ACCEPTS", "SHARDS OVER 0.5 s", "HALTS ON A BAD CHECKSUM");
         for (int i = 0; i < schedule.size(); i++) {
-            List<Stalls.Stall> stalls = Stalls.beginningIn(all, times.get(i), times.get(i + 1));
+            List<Stalls.Stall> stalls = Stalls.noticedIn(all, times.get(i), times.get(i + 1));
             table.add(
                     i + 1,
                     schedule.get(i).fault(),

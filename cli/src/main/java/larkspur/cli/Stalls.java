@@ -25,7 +25,12 @@ final class Stalls {
     private record Moment(long micros, boolean accepted) {}
 
     /** One shard's wait. */
-    record Stall(int shard, long startMicros, Duration length) {}
+    record Stall(int shard, long startMicros, Duration length) {
+        /** When it ended or became too long to be ordinary. An order in flight was sent before the fault that holds it up. */
+        long noticedMicros() {
+            return startMicros + Math.min(length.toNanos(), NOTICED.toNanos()) / 1000;
+        }
+    }
 
     private final int shards;
     private final Map<Integer, List<Moment>> moments = new HashMap<>();
@@ -44,9 +49,9 @@ final class Stalls {
         return stalls.all();
     }
 
-    static List<Stall> beginningIn(List<Stall> stalls, Instant from, Instant until) {
+    static List<Stall> noticedIn(List<Stall> stalls, Instant from, Instant until) {
         return stalls.stream()
-                .filter(stall -> stall.startMicros() >= Micros.of(from) && stall.startMicros() < Micros.of(until))
+                .filter(stall -> stall.noticedMicros() >= Micros.of(from) && stall.noticedMicros() < Micros.of(until))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package larkspur.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.Place;
@@ -54,6 +55,22 @@ class ChaosTest {
         assertThat(stalls.all())
                 .extracting(Stalls.Stall::length)
                 .containsExactly(Duration.ofMillis(10), Duration.ofMillis(1500));
+    }
+
+    @Test
+    void anOrderInFlightAsAFaultStrikesIsChargedToThatFault() {
+        var stalls = new Stalls(1);
+        stalls.add(place(1000, 1010, 202));
+        stalls.add(place(4990, 5001, 0));
+        stalls.add(place(15_900, 15_990, 202));
+        Instant struck = Instant.ofEpochSecond(5);
+
+        assertThat(Stalls.noticedIn(stalls.all(), Instant.EPOCH, struck))
+                .extracting(Stalls.Stall::length)
+                .containsExactly(Duration.ofMillis(10));
+        assertThat(Stalls.noticedIn(stalls.all(), struck, struck.plusSeconds(20)))
+                .extracting(Stalls.Stall::length)
+                .containsExactly(Duration.ofSeconds(11));
     }
 
     private static Exchange place(long sentMillis, long answeredMillis, int status) {
