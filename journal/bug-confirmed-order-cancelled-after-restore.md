@@ -1,12 +1,26 @@
-# After a restore, a confirmed order can be cancelled (open)
+# After a restore, a confirmed order could be cancelled
 
-**Found by** an independent model tester who kept a record of requests, on real processes.
+**Found by** two independent model testers, on real processes: one who kept a record of requests, and one who tried to break the fixes for restores. The last two rows were found by reading, and then shown by the tests.
 
-**How it showed.** An order was stuck at the warehouse in the backup. It was replayed and confirmed, but its capture never reached payment. After the restore the warehouse was down. The order read `stuck`,
-its cancellation got 202, and everything was undone. An order that had been rejected ended `cancelled` in the same way.
+An order is confirmed on its booking alone. Until its capture reaches payment, only the warehouse knows of that, and intake took payment's word as enough.
 
-**Cause**, by reading. `Reconciler.holdsUp` lets an order that was stuck before the restart be cancelled on one provider's answer. Payment has no trace of a replay whose hold needed no renewal, until the capture or the void arrives.
+| How it showed | Cause | Fix |
+|---|---|---|
+| With the warehouse down after the restore, the order read `stuck` and its cancellation got 202 | Payment's answer freed the cancellation of an order that was stuck in the copy | It does so only if it shows no hold, since nothing is booked without one |
+| The order was pending at `book` in the copy, got stuck in an outage after the restore, and stayed so. So did a rejected one | A step that gave up before its look-up named no unused key, so intake could not tell the verdict from that of a call in doubt | The step names the first key that it has not sent. An ending under that key or at a later step proves a restore, and the order goes on to it |
+| The same, if the provider hung | A look-up that may have closed a key put its call in doubt, as if a request had been sent | `Call.Doubt` tells the two apart |
+| A rejected or cancelled order read `stuck`, although the provider that was up knew better | One provider's answer was used only for the charge | Reads and replays get 503 until the other answers, and the order does not get stuck for five minutes |
+| It was stuck on a booking in doubt, and the replay had booked under the next key | Only a later step or a capture counted as a trace | So does a later key |
+| Its hold had expired by the restore, and it read `stuck`, `hold_expired` | The booking was judged by today's time | A booking that the step never asked for confirms the order, as it did then |
 
-**Not tried**, for lack of time: let only the warehouse's answer free a cancellation. After a plain restart no order could then be cancelled during a warehouse outage, which is part of bug 22.
+**Wrong guess.** Resuming every order that got stuck since the start and has a booking. After a plain restart a booking in doubt looks the same, and that order would be [charged with no operator](bug-02-stuck-order-charged-after-restart.md).
 
-**Test.** `BeyondARestoreTest.aConfirmedOrderCanNotBeCancelledWhileTheWarehouseIsDown`, expected to fail.
+**Tests.** `ForgottenEndingTest`. 22 of its 24 cases failed before. The other two guard what may still be cancelled.
+
+**Cost.** After a restart of all nodes, a stuck order with a hold can't be cancelled while the warehouse is down. One whose booking in doubt had executed can't be cancelled at all (409 `booked`), unless a replay fails for good.
+An order that got stuck after a restore and then goes on counts a replay that nobody asked for. One more field in a stored call, and two in an open order.
+
+## What can't be had
+
+Take an order that is stuck on a call in doubt. In one history nobody touches it, and the nodes restart. In another it is replayed, adopts that call's verdict and ends, no capture or void gets through, and the nodes are restored.
+The disks and both ledgers are the same. So it reads `stuck` in both, and only a replay ends it (`ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt`). The same goes for any order while the only provider that knows of its ending is down.

@@ -19,11 +19,4 @@
 A restart and a restore leave the same disks. While a provider that may know of an ending is down, an open order can therefore only show the copy or answer 503. For an order that is moving I chose the copy, with `hold: unknown`. Otherwise a
 power cut in an outage would hide every waiting order from its owner. `BeyondARestoreTest.norPending` is expected to fail. A stuck order that one provider has shown to be uncharged is shown for the same reason.
 
-An order that was stuck on a call in doubt, was replayed, adopted that call's verdict and ended, may have left no other trace: no void after a rejection, no capture after a booking. Its ledger is that of an order which nobody replayed, so it reads `stuck`. A
-rejected one [can't be cancelled](bug-restore-swaps-endings.md). A booked one can, since a booking in doubt could otherwise never be cancelled after a restart.
-
-An independent model tester of this change found that a rejected order stays `stuck` if it was pending in the copy and payment is down for a budget after the restore. It must get stuck then, as after a plain restart. Setting it going by itself [was tried](bug-22-restart-in-an-outage.md#what-the-fix-broke), and
-counts a replay that nobody asked for. That is now done only for a booking or a capture, where money is at stake. A replay rejects it again, and a cancellation is refused. `BeyondARestoreTest.aRejectedOrderThatGetsStuckBeforeItsLookUpIsRejectedAgain` is expected to fail.
-
-An independent model tester found the same for an order that was only waiting at `book` in the backup, and was confirmed but not captured since. With both providers down past the budget and payment back first, it stays `stuck`
-until it is replayed, and can be cancelled. The cause is not traced, and this case has no test of its own yet.
+Orders that got stuck or could be cancelled although they had ended have [their own entry](bug-confirmed-order-cancelled-after-restore.md).

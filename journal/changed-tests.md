@@ -189,3 +189,7 @@ The stubs of the client's and the load's tests give their errors the API's conte
 Independent model testers read most of the changes above, and did not run them. What they found looser was tightened again, but for these: the outside check lets `replays` rise by any amount after one refused capture;
 `StartingIT` no longer asserts that the last start's settings are used; and the tests that now need an operator's word or expect a 503 are as exact, for a weaker promise.
 Nobody has read the changes to `Closing.parkedOrders`, `LostDiskTest`, two cases of `SagaTest`, the one-service case of `BeyondARestoreTest`, or the tightenings that followed those readings.
+
+For [endings that a restore forgets](bug-confirmed-order-cancelled-after-restore.md), three cases now expect the safer answer. In `RestartInOutageTest` a cancellation in an outage of the warehouse gets 503 and succeeds afterwards, and a
+rejected order ends `rejected` where it stayed `stuck`. `SameEndingTest.aRenewalThatWasDeclined…` finds its order stuck in the backlog, since a read of it gets 503. Three cases that were expected to fail moved from `BeyondARestoreTest` to
+`ForgottenEndingTest` and `OneHoldAReplayTest`. The outside check takes 409 `booked` as it takes `turned_down`: only after a restart of all nodes, and with that verdict in the ledger.

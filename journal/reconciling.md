@@ -143,7 +143,4 @@ eight cores. `verify` passed after each, and payment did not collapse.
 At 35298ac, 100,001 of the first 100,002 seeds pass. In seed 32141 an order is restored from a copy in which it is stuck during a renewal. After one replay it is stuck again, uncharged, with `hold_expired`.
 It shows nothing false, but one replay should have been enough, and the cause has not been traced.
 
-Seed 703782 of a later sweep made two holds in one replay, the second after the first had expired. Its holds lasted 4 s, and intake heard of the first only after its end. After a cold start intake takes such a hold for an old one that payment
-has adopted, and allows a renewal. No two holds were live at once, but `verify` counts one hold for each replay. It is not fixed: payment's news would have to say whether it made the hold. `BeyondARestoreTest.aReplayMakesOneHoldAfterARestartToo` is expected to fail.
-Seed 501211 failed the same check at another commit. Its backup held a bulk replay that had not reached an order yet, and each restore ran that replay again. The order had been sold out since, and got a new hold that was
-voided at once. I could not reproduce it at a later commit, and have not traced it further.
+Seeds 703782 and 501211 of later sweeps made [two holds in one replay](bug-one-replay-two-holds.md).

@@ -80,6 +80,7 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("D3", "went on", [call("wait", 17, view("slow"), order="slow", after_version=1, wait_s=9, end=26)]),
     ("D4", "a key was sent", [entry("good", "authorize", 5, key="key-20", executed=False)]),
     ("D5", "turned_down", [call("cancel", 33, order="slow", status=409, code="turned_down")]),
+    ("D5", "booked", [call("cancel", 33, order="slow", status=409, code="booked")]),
     ("D5", "an answer", [call("read", 5, order="good", status=500, code="internal_error")]),
 ]
 

@@ -10,13 +10,14 @@ from .verdicts import Verdicts
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
 CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
 REFUSALS = ("backlog_full", "storage_full")
+VERDICTS_THAT_BAR_A_CANCELLATION = {"turned_down": ("declined", "out_of_stock", "undeliverable"), "booked": ("booked",)}
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "foreign": {(404, "not_found")},
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
-    "cancel": {(202, None), (409, "not_stuck"), (409, "turned_down")},
+    "cancel": {(202, None), (409, "not_stuck"), (409, "turned_down"), (409, "booked")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
 
@@ -187,10 +188,10 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
         if call.status:
             known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
             verdicts.expect("D5", known, "an answer that this request should not get", call)
-        if call.code == "turned_down":
+        if call.code in VERDICTS_THAT_BAR_A_CANCELLATION:
             restarted = any(fault.restarts_all and fault.start < call.end for fault in evidence.node_faults)
-            refused = evidence.orders[call.order].first("declined", "out_of_stock", "undeliverable") < call.end
-            verdicts.expect("D5", restarted and refused, "turned_down with no restart of all or no such verdict", call)
+            barred = evidence.orders[call.order].first(*VERDICTS_THAT_BAR_A_CANCELLATION[call.code]) < call.end
+            verdicts.expect("D5", restarted and barred, f"{call.code} with no restart of all or no such verdict", call)
 
 
 CHECKS = (

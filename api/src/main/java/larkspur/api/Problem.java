@@ -105,6 +105,11 @@ final class Problem extends RuntimeException {
                         409,
                         "turned_down",
                         "A provider has turned the order down, and a restore may have forgotten that it was rejected. Replay it to end it.");
+            case BOOKED ->
+                new Problem(
+                        409,
+                        "booked",
+                        "The shipment is booked, and a restore may have forgotten that the order was confirmed. Replay it to end it.");
             case RESTORED_ALONE ->
                 unavailable(
                         "One service of its shard was restored from a backup without the others, so no new order could finish.");

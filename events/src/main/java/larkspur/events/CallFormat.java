@@ -17,6 +17,7 @@ public enum CallFormat implements Call.Format {
     ORDERS;
 
     private static final List<Operation> OPERATIONS = List.of(Operation.values());
+    private static final List<Call.Doubt> DOUBTS = List.of(Call.Doubt.values());
 
     @Override
     @SuppressWarnings("EnumOrdinal")
@@ -25,7 +26,7 @@ public enum CallFormat implements Call.Format {
         CallRequest.in(call).write(record);
         call.key().write(record);
         record.number(call.replay())
-                .flag(call.inDoubt())
+                .number(call.doubt().ordinal())
                 .number(call.incarnation())
                 .number(call.deadline());
     }
@@ -37,7 +38,7 @@ public enum CallFormat implements Call.Format {
                 CallRequest.read(record),
                 CallKey.read(record),
                 record.count(),
-                record.flag(),
+                DOUBTS.get(record.count()),
                 record.count(),
                 record.number());
     }
@@ -54,6 +55,7 @@ public enum CallFormat implements Call.Format {
                 .setKey(call.key().text(id, call.operation()))
                 .setTries(call.key().tries())
                 .setInDoubt(call.inDoubt())
+                .setClosing(call.doubt() == Call.Doubt.CLOSING)
                 .setTraceparent(subject.traceparent())
                 .setIncarnation(call.incarnation())
                 .setDeadline(call.deadline())
@@ -68,7 +70,7 @@ public enum CallFormat implements Call.Format {
                 loadRequest(subject, stored.getRequest()),
                 keyOf(stored),
                 stored.getReplay(),
-                stored.getInDoubt(),
+                doubtOf(stored),
                 stored.getIncarnation(),
                 stored.getDeadline());
     }
@@ -76,7 +78,20 @@ public enum CallFormat implements Call.Format {
     @Override
     public Call salvage(Call.Operation operation, StoredCall stored) {
         return new Call(
-                operation, CallRequest.lost((Operation) operation), keyOf(stored), stored.getReplay(), true, 0, 0);
+                operation,
+                CallRequest.lost((Operation) operation),
+                keyOf(stored),
+                stored.getReplay(),
+                Call.Doubt.SENT,
+                0,
+                0);
+    }
+
+    private static Call.Doubt doubtOf(StoredCall stored) {
+        if (stored.getClosing()) {
+            return Call.Doubt.CLOSING;
+        }
+        return stored.getInDoubt() ? Call.Doubt.SENT : Call.Doubt.NONE;
     }
 
     private static CallKey keyOf(StoredCall stored) {

@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.Operation.Result;
+import larkspur.rules.Call;
 import larkspur.rules.CallKey;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
@@ -43,7 +44,18 @@ public record Ledger(String order, List<Verdict> verdicts) {
 
     /** Only the authorizations under this key and later ones. */
     public Ledger authorizationsSince(CallKey key) {
-        return only(verdict -> isOf(verdict, Operation.AUTHORIZE) && !isBefore(verdict, key));
+        return callsSince(Effect.HOLD, key);
+    }
+
+    /** Only the calls for this effect under this key and later ones. */
+    public Ledger callsSince(Effect effect, CallKey key) {
+        return only(verdict -> isOf(verdict, effect.operation) && !isBefore(verdict, effect.operation, key));
+    }
+
+    /** Whether the verdict is that of a request which the step knows that it has sent. */
+    public boolean isAnswerTo(Call call, Verdict verdict) {
+        return call.doubt() == Call.Doubt.SENT
+                && verdict.getKey().equals(call.key().text(order, call.operation()));
     }
 
     public Ledger withoutDeclines() {
@@ -52,7 +64,7 @@ public record Ledger(String order, List<Verdict> verdicts) {
 
     /** Without the authorizations that were declined under keys before this one. */
     public Ledger withoutDeclinesBefore(CallKey key) {
-        return only(verdict -> !(Result.DECLINED.isIn(verdict) && isBefore(verdict, key)));
+        return only(verdict -> !(Result.DECLINED.isIn(verdict) && isBefore(verdict, Operation.AUTHORIZE, key)));
     }
 
     /** Whether a hold was made under this key or a later one, whatever has become of it. */
@@ -134,6 +146,11 @@ public record Ledger(String order, List<Verdict> verdicts) {
         return isUndoneByIntake() || (isRenewalDeclined() && !wasConfirmed());
     }
 
+    /** For one provider's verdicts. A decline is not enough, since the step may have given its key up unheard. */
+    public boolean showsAnEnding() {
+        return isUndoneByIntake() || isRejected(Effect.RESERVATION) || isRejected(Effect.BOOKING);
+    }
+
     /** For one provider's verdicts. Payment's only trace of a rejection by the warehouse is the void that follows. */
     public boolean hintsAtAnEnding() {
         return isCalledOff() || isTurnedDown() || (made(Effect.HOLD).isPresent() && !hasUnreversedHold());
@@ -161,10 +178,8 @@ public record Ledger(String order, List<Verdict> verdicts) {
         return made(Effect.HOLD).isPresent() && !made(Effect.HOLD).equals(latestAuthorization());
     }
 
-    private boolean isBefore(Verdict authorization, CallKey key) {
-        return CallKey.byAge(order, Operation.AUTHORIZE)
-                        .compare(authorization.getKey(), key.text(order, Operation.AUTHORIZE))
-                < 0;
+    private boolean isBefore(Verdict verdict, Operation operation, CallKey key) {
+        return CallKey.byAge(order, operation).compare(verdict.getKey(), key.text(order, operation)) < 0;
     }
 
     private Ledger only(Predicate<Verdict> test) {

@@ -52,7 +52,7 @@ public final class Records {
                 .orElseThrow();
         OrderRef order = OrderRef.of(customer, random.nextLong(Long.MAX_VALUE));
         CallKey key = CallKey.after(0);
-        Call call = new Call(undo, CallRequest.toUndo(key), key, 0, false, 0, 0);
+        Call call = new Call(undo, CallRequest.toUndo(key), key, 0, Call.Doubt.NONE, 0, 0);
         Answer answer = await(then -> provider.send(new Subject(order.key()), call, then));
         if (answer instanceof Provider.Decided) {
             return new KnownCall(order.id(), customer, key.text(order.id(), undo));

@@ -6,19 +6,21 @@ import larkspur.rules.v1.StoredCall;
  * One request to a provider, about a subject.
  *
  * @param replay how often an operator had replayed the subject when the work behind this call began
- * @param inDoubt a request under this key may have executed, or may yet
  * @param incarnation the store's, when its service last knew all that had been done for the subject. If that is not the present
  *     one, the subject is looked up before the call is made
  * @param deadline the {@linkplain Transaction#providerMillis provider's time} from which the call must not be made, or 0
  */
 public record Call(
-        Operation operation,
-        Request request,
-        CallKey key,
-        int replay,
-        boolean inDoubt,
-        int incarnation,
-        long deadline) {
+        Operation operation, Request request, CallKey key, int replay, Doubt doubt, int incarnation, long deadline) {
+    /** Whether a request under the call's key may have executed, or may yet. Stored by position. */
+    public enum Doubt {
+        NONE,
+        /** One has been sent. */
+        SENT,
+        /** A look-up is closing the key, and none has been sent, unless at a time which a restore has forgotten. */
+        CLOSING
+    }
+
     /** Something that a provider does. */
     public interface Operation {
         /** The provider's name for it. */
@@ -46,28 +48,37 @@ public record Call(
         Call salvage(Operation operation, StoredCall stored);
     }
 
+    /** Whether its key must be closed before another is used. */
+    public boolean inDoubt() {
+        return doubt != Doubt.NONE;
+    }
+
+    public Call closing() {
+        return inDoubt() ? this : new Call(operation, request, key, replay, Doubt.CLOSING, incarnation, deadline);
+    }
+
     /** The same call under its next key, which is not in doubt. */
     public Call withNextKey() {
         return withKey(CallKey.after(key.tries())).withDoubt(false);
     }
 
     public Call withKey(CallKey other) {
-        return new Call(operation, request, other, replay, inDoubt, incarnation, deadline);
+        return new Call(operation, request, other, replay, doubt, incarnation, deadline);
     }
 
-    public Call withDoubt(boolean doubt) {
-        return new Call(operation, request, key, replay, doubt, incarnation, deadline);
+    public Call withDoubt(boolean sent) {
+        return new Call(operation, request, key, replay, sent ? Doubt.SENT : Doubt.NONE, incarnation, deadline);
     }
 
     public Call inReplay(int number) {
-        return new Call(operation, request, key, number, inDoubt, incarnation, deadline);
+        return new Call(operation, request, key, number, doubt, incarnation, deadline);
     }
 
     public Call asOf(int number) {
-        return number == incarnation ? this : new Call(operation, request, key, replay, inDoubt, number, deadline);
+        return number == incarnation ? this : new Call(operation, request, key, replay, doubt, number, deadline);
     }
 
     public Call asking(Request other, long otherDeadline) {
-        return new Call(operation, other, key, replay, inDoubt, incarnation, otherDeadline);
+        return new Call(operation, other, key, replay, doubt, incarnation, otherDeadline);
     }
 }

@@ -56,7 +56,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
         this.lookUps = new LookUpQueue(store, participant.ledgers());
-        this.partialLookUps = new PartialLookUps(store, participant.ledgers());
+        this.partialLookUps = new PartialLookUps(store, participant.ledgers(), lookUps);
         this.dispatcher = participant
                 .outlet()
                 .map(outlet -> new Dispatcher(store, outlet, participant.ledgers(), router, setup.inherited()))

@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,79 +105,6 @@ class BeyondARestoreTest {
         });
 
         assertThat(answer.getOrdersList()).extracting(SeenOrder::getCharge).containsExactly("uncharged");
-    }
-
-    @Test
-    @ExpectedToFail(value = "it was shown as stuck, which only an operator ends", withExceptions = AssertionError.class)
-    void aRejectedOrderThatGetsStuckBeforeItsLookUpIsRejectedAgain() {
-        String status = outcome(SMALL, shop -> {
-            shop.world.providers.put(Provider.WAREHOUSE, "stock/TEAPOT", "{'units':0}");
-            shop.fail("refuse authorize");
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            Backups.Copy copy = shop.world.backups.take();
-            shop.heal();
-            shop.idle(10);
-            shop.world.backups.restore(
-                    copy, () -> shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]"));
-            shop.awaitNodes();
-            awaitStuck(shop, order);
-            shop.heal();
-            shop.idle(70);
-            return shop.read(order).getStatus();
-        });
-
-        assertThat(status).isEqualTo("rejected");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "payment has no trace of the replay, and its answer frees a cancellation",
-            withExceptions = AssertionError.class)
-    void aConfirmedOrderCanNotBeCancelledWhileTheWarehouseIsDown() {
-        Exchange answer = outcome(SMALL, shop -> {
-            shop.fail("refuse reserve");
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            awaitStuck(shop, order);
-            Backups.Copy copy = shop.world.backups.take();
-            shop.fail("refuse capture");
-            shop.intervene("replay", order);
-            shop.idle(5);
-            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
-            shop.world.backups.restore(
-                    copy, () -> shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse'}]"));
-            shop.awaitNodes();
-            shop.readOnce(order);
-            shop.idle(10);
-            return shop.intervene("cancel", order);
-        });
-
-        assertThat(answer.getHttpStatus()).isNotEqualTo(202);
-    }
-
-    /** The new hold has ended by the time that intake hears of it. */
-    @Test
-    @ExpectedToFail(
-            value = "intake takes that hold for one from before the restart",
-            withExceptions = AssertionError.class)
-    void aReplayMakesOneHoldAfterARestartToo() {
-        List<String> executed = outcome(SMALL, shop -> {
-            shop.fail("lose_reply authorize", "refuse lookup");
-            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
-                    .getOrders(0);
-            awaitStuck(shop, order);
-            shop.heal();
-            shop.idle(70);
-            List<String> before = restore(shop, shop.world.backups.take());
-            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':1}");
-            shop.world.fleet.poison().failEvents("intake", true);
-            shop.intervene("replay", order);
-            shop.world.simulation.runFor(Duration.ofMillis(1300));
-            shop.world.fleet.poison().failEvents("intake", false);
-            shop.idle(20);
-            return shop.executed().stream().skip(before.size()).toList();
-        });
-
-        assertThat(executed).filteredOn("authorize"::equals).hasSizeLessThan(2);
     }
 
     /** The others' leaders change too, and so know only what they have stored. */

@@ -7,6 +7,7 @@ import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -30,6 +31,7 @@ class RestartInOutageTest {
         "PAYMENT, reserve, false, replay",
         "PAYMENT, book, false, cancel",
         "WAREHOUSE, reserve, true, cancel",
+        "WAREHOUSE, reserve, true, replay",
         "WAREHOUSE, book, true, replay",
         "WAREHOUSE, book, false, replay"
     })
@@ -48,13 +50,14 @@ class RestartInOutageTest {
                                 "stuck",
                                 "uncharged",
                                 down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
-                // If it was pending in the copy, only the provider that is down may know that it was rejected.
-                boolean waits = verb.equals("cancel") && !stuck;
+                // Only the provider that is down may know that it was booked or, if it was pending in the copy,
+                // rejected.
+                boolean waits = verb.equals("cancel") && (!stuck || down == WAREHOUSE);
                 assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(waits ? 503 : 202);
                 // A replay may have to wait for two of a void's attempts.
                 shop.idle(130);
                 assertThat(shop.read(order).getStatus())
-                        .isEqualTo(verb.equals("cancel") && stuck ? "cancelled" : "stuck");
+                        .isEqualTo(verb.equals("cancel") && !waits ? "cancelled" : "stuck");
                 shop.heal();
                 shop.idle(70);
                 if (waits) {
@@ -65,6 +68,23 @@ class RestartInOutageTest {
                 assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
             });
         }
+    }
+
+    /** The warehouse is asked by itself as soon as payment has failed. */
+    @Test
+    void aReadDoesNotWaitForAProviderThatIsKnownToBeDown() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            shop.world.fleet.restartAll();
+            shop.world.simulation.runFor(Duration.ofSeconds(3));
+            Exchange answer = shop.readOnce(order);
+
+            assertThat(answer.getOrders(0).getCharge()).isEqualTo("uncharged");
+            assertThat(answer.getAnsweredMicros() - answer.getSentMicros()).isLessThan(500_000);
+            shop.heal();
+        });
     }
 
     /** The copy is the same as after a restart, and only the provider that is down knows of the capture. */
@@ -109,7 +129,7 @@ class RestartInOutageTest {
         });
     }
 
-    /** It was pending in the copy, so what the providers show is no trace of a replay. */
+    /** It was pending in the copy, so what the providers show is no trace of a replay. One that was rejected never gets stuck. */
     @ParameterizedTest
     @ValueSource(strings = {"refuse book", ""})
     void oneThatGetsStuckBeforeItsLookUpWaitsForAnOperator(String fault) {
@@ -127,7 +147,7 @@ class RestartInOutageTest {
 
             assertThat(shop.read(order))
                     .extracting(SeenOrder::getStatus, SeenOrder::getReplays)
-                    .containsExactly("stuck", 0);
+                    .containsExactly(fault.isEmpty() ? "rejected" : "stuck", 0);
             assertThat(shop.executed()).containsOnlyOnce("authorize");
         });
     }

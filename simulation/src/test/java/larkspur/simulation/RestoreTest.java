@@ -323,9 +323,8 @@ class RestoreTest {
         });
     }
 
-    /** Places an order that can have this ending, and holds it up in this state. */
-    private static SeenOrder reach(Shop shop, State state, Ending ending) {
-        Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+    /** Has a provider turn the order down, if that is its ending. */
+    static void doom(Shop shop, Exchange.Builder request, Ending ending) {
         if (ending == Ending.DECLINED) {
             request.getPlaceBuilder().setPaymentToken("tok_decline");
         } else if (ending.is("OUT_OF_STOCK")) {
@@ -333,6 +332,12 @@ class RestoreTest {
         } else if (ending.is("UNDELIVERABLE")) {
             request.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setPostalCode("00000");
         }
+    }
+
+    /** Places an order that can have this ending, and holds it up in this state. */
+    private static SeenOrder reach(Shop shop, State state, Ending ending) {
+        Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+        doom(shop, request, ending);
         if (state == State.STUCK_ON_POISON) {
             shop.deploy(true);
         } else if (state.is("IN_DOUBT")) {

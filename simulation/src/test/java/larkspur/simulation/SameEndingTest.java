@@ -86,7 +86,9 @@ class SameEndingTest {
             shop.world.providers.declineEveryCard(false);
             shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
             shop.awaitNodes();
-            awaitStuck(shop, order);
+            shop.idle(20);
+            assertThat(shop.backlog("stuck")).isEqualTo(1);
+            assertThat(shop.readOnce(order).getProblem()).isEqualTo("unavailable");
 
             assertEnds(shop, order, "rejected");
         });

@@ -175,7 +175,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         }
         dispatcher.answeredElsewhere();
         // The key is about to be closed, so it must not be sent whatever becomes of this look-up.
-        task.call = task.call.withDoubt(true);
+        task.call = task.call.closing();
         permit.countLookup();
         permit.sent();
         outlet.provider().lookUp(task.subject, task.call, answer -> {
@@ -264,7 +264,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 }
             }
             case Provider.Throttled(boolean inDoubt) -> {
-                task.call = task.call.withDoubt(inDoubt || task.call.inDoubt());
+                if (inDoubt && !lookedUp) {
+                    task.call = task.call.withDoubt(true);
+                }
                 if (dispatcher.isSingledOut(task)) {
                     fail("the provider keeps answering 429 to this order, and serves others", false);
                 } else {
@@ -273,7 +275,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             }
             case Provider.Refused(String error) -> fail(error, ownFault);
             case Provider.InDoubt(String error) -> {
-                task.call = task.call.withDoubt(true);
+                if (!lookedUp) {
+                    task.call = task.call.withDoubt(true);
+                }
                 fail(error, ownFault);
             }
             case Provider.Unusable(String error) -> lookUpFailed(error, () -> fail(error, ownFault));

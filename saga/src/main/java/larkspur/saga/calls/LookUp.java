@@ -46,6 +46,13 @@ final class LookUp {
                 .findFirst();
     }
 
+    /** Whether one of the gates holds look-ups back since its provider doesn't answer. */
+    static boolean isHeldBack(List<LedgerSource> sources) {
+        return sources.stream()
+                .map(source -> source.gate().circuit(OPERATION))
+                .anyMatch(circuit -> circuit.isDown() || !circuit.heldFor().isZero());
+    }
+
     /** Gives back the permits that have not been used. */
     void cancel() {
         while (!legs.isEmpty()) {

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.Set;
 import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
+import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Lane;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Slot;
@@ -37,6 +38,7 @@ public final class LookUpQueue {
     private final Map<ByteString, Failing> failing = new HashMap<>();
     private final Line fresh = new Line(Lane.FIRST);
     private final Line repeated = new Line(Lane.SECOND);
+    private boolean lastFailed;
 
     public LookUpQueue(ServiceStore store, List<LedgerSource> sources) {
         this.store = store;
@@ -58,6 +60,11 @@ public final class LookUpQueue {
     public void startWaiting() {
         fresh.startWaiting();
         repeated.startWaiting();
+    }
+
+    /** Whether a look-up that is asked for now is unlikely to be answered soon. */
+    boolean isStalled() {
+        return lastFailed || LookUp.isHeldBack(sources);
     }
 
     private void rest(Wanted wanted, boolean throttled) {
@@ -107,6 +114,7 @@ public final class LookUpQueue {
             if (!store.isCurrent()) {
                 return;
             }
+            lastFailed = CallAttempt.resultOf(answer) == Gate.Result.FAILED;
             if (answer instanceof Provider.Listed(List<Verdict> verdicts)) {
                 store.backpressure().whenRoom(() -> {
                     subjects.remove(wanted.subject());

@@ -16,10 +16,12 @@ public final class PartialLookUps {
     private static final int MOST = 1024;
 
     private final ServiceStore store;
+    private final LookUpQueue whole;
     private final List<LookUpQueue> providers;
     private final SequencedMap<ByteString, Long> askedMillis = new LinkedHashMap<>();
 
-    public PartialLookUps(ServiceStore store, List<LedgerSource> sources) {
+    public PartialLookUps(ServiceStore store, List<LedgerSource> sources, LookUpQueue whole) {
+        this.whole = whole;
         this.store = store;
         this.providers = sources.stream()
                 .map(source -> new LookUpQueue(store, List.of(source)))
@@ -35,8 +37,10 @@ public final class PartialLookUps {
 
     public void upkeep() {
         providers.forEach(LookUpQueue::startWaiting);
+        // Readers wait meanwhile.
+        long patienceMillis = !askedMillis.isEmpty() && whole.isStalled() ? 0 : PATIENCE_MILLIS;
         for (Map.Entry<ByteString, Long> oldest = askedMillis.firstEntry();
-                oldest != null && store.elapsedMillis() - oldest.getValue() >= PATIENCE_MILLIS;
+                oldest != null && store.elapsedMillis() - oldest.getValue() >= patienceMillis;
                 oldest = askedMillis.firstEntry()) {
             ByteString subject = askedMillis.pollFirstEntry().getKey();
             if (store.attemptPiece(tx -> store.service().wantsPartialLookUp(tx, tx.subject(subject)))

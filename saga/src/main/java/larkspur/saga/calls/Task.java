@@ -77,11 +77,12 @@ final class Task extends Slot.Pin {
 
     /** One that an earlier leader had in flight. */
     static Task read(int service, Call.Format format, Slot subject, RecordReader record) {
+        Call call = format.read(record);
         Task task = new Task(
                 service,
                 format,
                 subject,
-                format.read(record).withDoubt(true),
+                call.inDoubt() ? call : call.withDoubt(true),
                 new Place(record.number(), record.number()));
         task.retryLane = record.flag() ? Gate.Lane.SECOND : null;
         task.outageMillis = record.number();

@@ -88,7 +88,7 @@ final class OpenStep {
                 request,
                 CallKey.after(tries.of(operation)),
                 replay,
-                false,
+                Call.Doubt.NONE,
                 incarnation(),
                 deadlineOf(request));
     }
@@ -118,7 +118,7 @@ final class OpenStep {
     /** A parked call that had no effect keeps its key. If that is one of release 0.1.0, the first try comes after it. */
     int nextTry() {
         Call parked = state == null ? null : state.parked();
-        return parked == null || parked.inDoubt()
+        return parked == null || parked.doubt() == Call.Doubt.SENT
                 ? tries.forward() + 1
                 : Math.max(1, parked.key().tries());
     }

@@ -55,7 +55,7 @@ final class Reconciliation {
             return new Due(request);
         }
         if (call.operation() == effect.operation) {
-            return effect == Effect.HOLD ? authorization(call, request) : warehouseCall(request);
+            return effect == Effect.HOLD ? authorization(call, request) : warehouseCall(call, request);
         }
         // The effect may have been made again under another key.
         CallKey aim = Objects.requireNonNull(request.of());
@@ -111,13 +111,21 @@ final class Reconciliation {
                 request);
     }
 
-    private Finding warehouseCall(CallRequest request) {
+    private Finding warehouseCall(Call call, CallRequest request) {
         if (ledger.isCalledOff()) {
             return new Ended(ledger.isCalledOffByDecline());
         }
         // The booking of an order that was confirmed stands, whatever has become of its hold.
-        return madeOrDue(
-                ledger.outcome(effect), request.withHoldUntil(ledger.wasConfirmed() ? 0 : ledger.holdExpiresAt()));
+        boolean stands = ledger.wasConfirmed() || (isBookingForgotten(call) && ledger.holdExpiresAt() != Holds.GONE);
+        return madeOrDue(ledger.outcome(effect), request.withHoldUntil(stands ? 0 : ledger.holdExpiresAt()));
+    }
+
+    /** Only a restore leaves a booking that the step has not asked for. It confirmed the order then, even if no capture got through. */
+    private boolean isBookingForgotten(Call call) {
+        return effect == Effect.BOOKING
+                && ledger.made(effect)
+                        .filter(booking -> !ledger.isAnswerTo(call, booking))
+                        .isPresent();
     }
 
     private boolean isHoldLive() {

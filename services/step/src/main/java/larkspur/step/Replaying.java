@@ -3,6 +3,7 @@ package larkspur.step;
 import java.time.Duration;
 import java.util.Objects;
 import larkspur.events.CallRequest;
+import larkspur.events.Holds;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
@@ -131,6 +132,8 @@ record Replaying(OpenStep step) {
                         parked, request.withHoldUntil(replayed.holdExpiresAt().orElse(request.holdExpiresAt())))
                 .inReplay(step.replay);
         if (step.isIn(Phase.PARKED)) {
+            // What a key in doubt has made is from before this replay.
+            step.hold = step.hold.adopting(step.rules.isRepeatable() && parked.inDoubt());
             step.submit(again);
             step.enter(Phase.CALLING, null);
         } else {
@@ -140,12 +143,14 @@ record Replaying(OpenStep step) {
 
     private void renewUncaptured(StepState done, Replayed replayed) {
         CallRequest request = done.request();
-        if (request != null) {
-            renew(done.madeKey(), renewing(request, replayed));
-        } else {
+        if (request == null) {
             step.announceParked(
                     Reason.HOLD_EXPIRED,
                     "version 0.1.0 kept no payment token to authorize again with; cancel the order");
+        } else if (step.replay > step.hold.heldInReplay() || step.hold.adopted()) {
+            renew(done.madeKey(), renewing(request, replayed));
+        } else {
+            step.announceParked(Reason.HOLD_EXPIRED, Holds.errorToPark(0));
         }
     }
 
@@ -163,7 +168,7 @@ record Replaying(OpenStep step) {
     }
 
     private void awaitReversal(Call next) {
-        step.hold = step.hold.failingSince(0);
+        step.hold = step.hold.failingSince(0).adopting(false);
         step.enter(Phase.REVERSING_TO_RESUME, next);
         ReversalWaits.add(step.tx, step.subject, step.replay, 0);
     }

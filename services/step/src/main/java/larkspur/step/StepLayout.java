@@ -41,7 +41,8 @@ record StepLayout(Operation forward) implements Layout<StepState> {
         record.number(state.hold().heldInReplay())
                 .flag(state.hold().confirmed())
                 .number(state.hold().reversalFailingSince())
-                .flag(state.hold().warehouseUnchecked());
+                .flag(state.hold().warehouseUnchecked())
+                .flag(state.hold().adopted());
         record.number(state.incarnation());
     }
 
@@ -57,7 +58,8 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 new StepState.Tries(record.count(), record.count(), record.count()),
                 record.format() < 2
                         ? StepState.Hold.NONE
-                        : new StepState.Hold(record.count(), record.flag(), record.number(), record.flag()),
+                        : new StepState.Hold(
+                                record.count(), record.flag(), record.number(), record.flag(), record.flag()),
                 record.count());
     }
 
@@ -82,7 +84,8 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                         row.getHeldInReplay(),
                         row.getConfirmed(),
                         row.getReversalFailingSince(),
-                        row.getWarehouseUnchecked()),
+                        row.getWarehouseUnchecked(),
+                        row.getAdopted()),
                 row.getIncarnation());
     }
 
@@ -110,6 +113,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 .setConfirmed(state.hold().confirmed())
                 .setReversalFailingSince(state.hold().reversalFailingSince())
                 .setWarehouseUnchecked(state.hold().warehouseUnchecked())
+                .setAdopted(state.hold().adopted())
                 .setIncarnation(state.incarnation());
         CallKey key = state.made();
         if (key != null) {

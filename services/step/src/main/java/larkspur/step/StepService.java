@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -223,7 +224,11 @@ public final class StepService implements Caller {
     }
 
     private void replay(OrderWork work, Replayed replay) {
-        Replayed standing = replay;
+        // A renewal that was asked for before the cold start may have made its hold already.
+        boolean old = Objects.requireNonNull(work.cause()).isOld();
+        Replayed standing = old && replay.renews()
+                ? new Replayed(replay.step(), Replayed.Scope.RETRACE_RENEWAL, replay.holdExpiresAt())
+                : replay;
         for (Envelope parked : work.tx().takeParked(work.subject().key())) {
             // What an operator has dismissed is not sent again.
             standing = replayIn(new Message(work.subject(), parked))

@@ -35,26 +35,36 @@ record StepState(
      * @param confirmed the order stands, so it can neither be stuck nor rejected, and a new hold is captured at once
      * @param reversalFailingSince since when the void that a replay waits for has been failing, on the store's elapsed time, or 0
      * @param warehouseUnchecked the order is from before a cold start, and only payment's provider has been asked about it
+     * @param adopted the latest hold is older than the replay that took it up, which may therefore still make one
      */
-    record Hold(int heldInReplay, boolean confirmed, long reversalFailingSince, boolean warehouseUnchecked) {
-        static final Hold NONE = new Hold(0, false, 0, false);
+    record Hold(
+            int heldInReplay,
+            boolean confirmed,
+            long reversalFailingSince,
+            boolean warehouseUnchecked,
+            boolean adopted) {
+        static final Hold NONE = new Hold(0, false, 0, false, false);
 
         Hold heldIn(int replay) {
             return replay == heldInReplay
                     ? this
-                    : new Hold(replay, confirmed, reversalFailingSince, warehouseUnchecked);
+                    : new Hold(replay, confirmed, reversalFailingSince, warehouseUnchecked, adopted);
         }
 
         Hold ofConfirmedOrder() {
-            return new Hold(heldInReplay, true, reversalFailingSince, warehouseUnchecked);
+            return new Hold(heldInReplay, true, reversalFailingSince, warehouseUnchecked, adopted);
         }
 
         Hold failingSince(long millis) {
-            return new Hold(heldInReplay, confirmed, millis, warehouseUnchecked);
+            return new Hold(heldInReplay, confirmed, millis, warehouseUnchecked, adopted);
         }
 
         Hold withWarehouseUnchecked() {
-            return new Hold(heldInReplay, confirmed, reversalFailingSince, true);
+            return new Hold(heldInReplay, confirmed, reversalFailingSince, true, adopted);
+        }
+
+        Hold adopting(boolean older) {
+            return new Hold(heldInReplay, confirmed, reversalFailingSince, warehouseUnchecked, older);
         }
     }
 

@@ -168,6 +168,12 @@ public final class StepWork {
                         call,
                         "its capture was dismissed after the copy that the nodes were restored from; dismiss it again");
             case Reconciliation.Due(CallRequest request) -> {
+                if (operation == Operation.AUTHORIZE) {
+                    step.hold = step.hold.adopting(false);
+                } else if (operation == Operation.CAPTURE && !request.equals(CallRequest.in(call))) {
+                    // It is aimed at a hold that a restore has forgotten, and that this very replay may have made.
+                    step.hold = step.hold.heldIn(step.replay);
+                }
                 step.amend(
                         step.existing().phase(),
                         step.existing().parked(),
@@ -176,8 +182,12 @@ public final class StepWork {
                         .withKey(CallKey.after(step.tries.of(operation)))
                         .withDoubt(false));
             }
-            case Reconciliation.Made(CallRequest request, Verdict verdict) ->
+            case Reconciliation.Made(CallRequest request, Verdict verdict) -> {
+                if (operation == Operation.AUTHORIZE && !ledger.isAnswerTo(call, verdict)) {
+                    step.hold = step.hold.adopting(true);
+                }
                 decide(step.asking(call, request).withKey(new CallKey(call.key().tries(), verdict.getKey())), verdict);
+            }
             case Reconciliation.Ended(boolean declined) -> {
                 step.enter(Phase.PARKED, call);
                 step.publish(step.replay, new FoundCalledOff(declined));

@@ -82,6 +82,7 @@ public final class BulkJobs {
             }
             long sequence = ActionLog.record(tx, action);
             book.addEntriesBuilder()
+                    .setIncarnation(tx.incarnation())
                     .setLastNumber(lastNumber)
                     .setParkedBy(request.getJobStartedAt())
                     .setJob(Job.newBuilder()
@@ -273,7 +274,9 @@ public final class BulkJobs {
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
-        if (dropsUnseen || Interventions.apply(verb, order).isPresent()) {
+        if (dropsUnseen
+                || Interventions.apply(verb, order, Math.max(1, entry.getIncarnation()))
+                        .isPresent()) {
             return Taking.REFUSED;
         }
         job.setDone(job.getDone() + letters);

@@ -35,7 +35,7 @@ public final class OrderActions {
                     Reply.newBuilder().setOrder(order.get().show()).setRepeated(true), List.of(order.get()));
         }
         boolean changesNothing = verb == Verb.REPLAY && order.get().letterCount() == 0;
-        Optional<Refusal> refusal = Interventions.apply(verb, order.get());
+        Optional<Refusal> refusal = Interventions.apply(verb, order.get(), tx.incarnation());
         if (refusal.isPresent()) {
             return Storefront.refuse(refusal.get());
         }

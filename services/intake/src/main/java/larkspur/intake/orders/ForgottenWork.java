@@ -44,12 +44,10 @@ final class ForgottenWork {
         if (hasUnreadNews()) {
             return false;
         }
-        // If the step was behind when it gave up, what the providers show may be work from before that. But a booking
-        // by a later step may have confirmed the order.
+        // If the step was behind when it gave up, what the providers show may be work from before that. So only an
+        // ending counts, of which the customer may have been told.
         if (order.nextTry() == 0) {
-            return !order.isRenewing()
-                    && order.step.getNumber() < Step.SHIPPING_VALUE
-                    && ledger.made(Effect.BOOKING).isPresent();
+            return !order.isRenewing() && (isBookedByALaterStep() || (order.unsentFromTry != 0 && hasEndedUnasked()));
         }
         if (order.isRenewing()) {
             return hasLaterHold();
@@ -90,10 +88,34 @@ final class ForgottenWork {
         return order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
     }
 
+    private boolean isBookedByALaterStep() {
+        return order.step.getNumber() < Step.SHIPPING_VALUE
+                && ledger.made(Effect.BOOKING).isPresent();
+    }
+
+    /** Whether a call that no step knows of has ended the order. */
+    private boolean hasEndedUnasked() {
+        CallKey unsent = CallKey.after(order.unsentFromTry - 1);
+        return switch (order.step) {
+            case PAYMENT ->
+                ledger.authorizationsSince(unsent).isRejected(Effect.HOLD)
+                        || ledger.isRejected(Effect.RESERVATION)
+                        || ledger.isRejected(Effect.BOOKING);
+            case STOCK ->
+                ledger.isRejected(Effect.BOOKING)
+                        || (ledger.isRejected(Effect.RESERVATION) && wasCalledSince(Effect.RESERVATION, unsent));
+            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(Effect.BOOKING, unsent);
+        };
+    }
+
     private boolean wasCalledSince(Effect effect) {
-        return order.parkedClean
-                ? ledger.outcome(effect).isPresent()
-                : ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect);
+        return order.parkedClean ? ledger.outcome(effect).isPresent() : wasCalledSince(effect, nextKey());
+    }
+
+    /** A void after a rejection shows that the step has heard it. */
+    private boolean wasCalledSince(Effect effect, CallKey unsent) {
+        return ledger.callsSince(effect, unsent).outcome(effect).isPresent()
+                || (ledger.undone(Effect.HOLD).isPresent() && ledger.isRejected(effect));
     }
 
     private boolean hasLaterHold() {

@@ -20,14 +20,18 @@ import larkspur.intake.v1.Verb;
 public final class Interventions {
     private Interventions() {}
 
-    /** Returns why not, or nothing if it is done. */
-    public static Optional<Refusal> apply(Verb verb, StoredOrder order) {
+    /**
+     * Returns why not, or nothing if it is done.
+     *
+     * @param askedIn the store's incarnation in which the operator asked, which for a job may be an earlier one
+     */
+    public static Optional<Refusal> apply(Verb verb, StoredOrder order, int askedIn) {
         if (Reconciler.holdsUp(verb, order)) {
             return Optional.of(Refusal.NOT_RECONCILED);
         }
         return switch (verb) {
             case REPLAY -> {
-                Replays.replay(order, true);
+                Replays.replay(order, askedIn);
                 yield Optional.empty();
             }
             case CANCEL -> cancelStuck(order);
@@ -67,8 +71,19 @@ public final class Interventions {
         if (order.state().mayHaveBeenRejected()) {
             return Optional.of(Refusal.TURNED_DOWN);
         }
+        if (order.state().foundEnding == OrderRow.Ending.SHIPMENT_BOOKED && !isBeyondReplay(order)) {
+            return Optional.of(Refusal.BOOKED);
+        }
         cancel(order);
         return Optional.empty();
+    }
+
+    /** A replay since the cold start has failed for a reason that may never pass, such as a payment token that was not kept. */
+    private static boolean isBeyondReplay(StoredOrder order) {
+        OrderState state = order.state();
+        return state.replayAskedIn == order.tx().incarnation()
+                && (state.reason == Reason.PROCESSING_ERROR
+                        || (state.isRenewing() && state.reason == Reason.HOLD_EXPIRED));
     }
 
     /** No step may be making a forward call for the order. */

@@ -78,7 +78,9 @@ enum OrderLayout implements Layout<OrderState> {
         record.number(order.changedIn)
                 .number(order.unchargedIn)
                 .flag(order.countsOnPayment)
-                .number(order.foundEnding.getNumber());
+                .number(order.foundEnding.getNumber())
+                .number(order.unsentFromTry)
+                .number(order.replayAskedIn);
     }
 
     @Override
@@ -124,6 +126,8 @@ enum OrderLayout implements Layout<OrderState> {
             order.unchargedIn = record.count();
             order.countsOnPayment = record.flag();
             order.foundEnding = OrderRow.Ending.forNumber(record.count());
+            order.unsentFromTry = record.count();
+            order.replayAskedIn = record.count();
         }
         return order;
     }
@@ -179,6 +183,8 @@ enum OrderLayout implements Layout<OrderState> {
         order.unchargedIn = open.getUnchargedIn();
         order.countsOnPayment = open.getCountsOnPayment();
         order.foundEnding = open.getFoundEnding();
+        order.unsentFromTry = open.getUnsentFromTry();
+        order.replayAskedIn = open.getReplayAskedIn();
         loadRenewal(order, open.getAfterRenewalList(), open.getEventsAfterRenewalList());
         return order;
     }
@@ -228,6 +234,8 @@ enum OrderLayout implements Layout<OrderState> {
                     .setUnchargedIn(order.unchargedIn)
                     .setCountsOnPayment(order.countsOnPayment)
                     .setFoundEnding(order.foundEnding)
+                    .setUnsentFromTry(order.unsentFromTry)
+                    .setReplayAskedIn(order.replayAskedIn)
                     .addAllAfterRenewal(stepsAfterRenewal(order))
                     .addAllEventsAfterRenewal(eventsAfterRenewal(order)));
         }

@@ -97,6 +97,12 @@ final class OrderState implements Cloneable {
     /** The count in the first forward key that could have had no effect then, or 0 if that is unknown. */
     int parkedBeforeTry;
 
+    /** Instead, if an outage kept the step from looking it up: the count in the first forward key that the step had not sent. */
+    int unsentFromTry;
+
+    /** The store's incarnation in which an operator asked for its latest replay, or 0 if that was only retraced. */
+    int replayAskedIn;
+
     /** An operator's replay is under way, and has neither made nor renewed a hold yet. */
     boolean mayRenew;
 
@@ -181,6 +187,8 @@ final class OrderState implements Cloneable {
         foundEnding = Ending.NO_ENDING;
         parkedClean = false;
         parkedBeforeTry = 0;
+        unsentFromTry = 0;
+        replayAskedIn = 0;
         mayRenew = false;
         warnedOfVoid = false;
         if (!hasHoldThatMayLapse()) {

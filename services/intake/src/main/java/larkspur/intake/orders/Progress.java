@@ -227,9 +227,10 @@ public final class Progress {
             } else if (parked.step() == state.step) {
                 state.parkedClean = parked.clean();
                 state.parkedBeforeTry = nextTry;
+                state.unsentFromTry = outage && work.reconcile() ? parked.nextTry() : 0;
             }
-            if (!work.reconcile() && state.foundEnding != Ending.ENDED_CANCELLED) {
-                // The step has seen its provider's ledger, and would have taken up an ending from before the restore.
+            if (!work.reconcile() && state.mayHaveBeenRejected()) {
+                // The step has seen its provider's ledger, and would have taken up a rejection from before the restore.
                 state.foundEnding = Ending.NO_ENDING;
             }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
@@ -280,6 +281,7 @@ public final class Progress {
             state.nextAttemptAt = 0;
             state.parkedClean = false;
             state.parkedBeforeTry = 0;
+            state.unsentFromTry = 0;
             state.renewal = state.renewal == null ? null : state.renewal.parkedBefore(0);
             state.mayRenew = false;
             state.warnedOfVoid = false;

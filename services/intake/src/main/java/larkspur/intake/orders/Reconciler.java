@@ -28,7 +28,7 @@ import larkspur.rules.Transaction;
 /**
  * Keeps an order from claiming more than intake knows after a cold start, when its state may be an old copy. Such an order reads
  * as unknown, and takes no operator's command, until the providers have been asked about it. Either provider alone can show that
- * it is uncharged, which is enough for a replay, and for a cancellation if it was stuck already.
+ * it is uncharged, which is enough for a replay. A cancellation also needs it shown that the order can't have had another ending.
  *
  * <p>An order that is moving catches up by itself, since each step looks it up before calling. So it is looked up here only if
  * somebody reads it. One that waits for an operator is looked up anyway, as it may have been replayed or cancelled since the copy.
@@ -61,9 +61,16 @@ public final class Reconciler {
      */
     static boolean withholds(StoredOrder order) {
         OrderState state = order.state();
+        if (hasEndedByOneProvider(order)) {
+            return true;
+        }
         return state.status == Status.STUCK
                 ? shownCharge(state) == Charge.CHARGE_UNKNOWN
                 : wasConfirmed(order) || (state.isMoving() && state.foundEnding == Ending.ENDED_CANCELLED);
+    }
+
+    private static boolean hasEndedByOneProvider(StoredOrder order) {
+        return isBehind(order) && order.state().foundEnding == Ending.SEEN_AT_ONE_PROVIDER;
     }
 
     /** Whether it is open, and its look-up has shown a capture to have been sent. */
@@ -90,7 +97,8 @@ public final class Reconciler {
         if (!state.isMoving() || state.isRenewing()) {
             return false;
         }
-        if (doubtsCharge(order) && mayWait(order, news)) {
+        boolean hinted = hasEndedByOneProvider(order) || (isBehind(order) && state.mayHaveBeenRejected());
+        if ((doubtsCharge(order) || hinted) && mayWait(order, news)) {
             check(order);
             order.tx().defer(news);
             return true;
@@ -109,11 +117,12 @@ public final class Reconciler {
         }
         OrderState state = order.state();
         if (verb == Verb.CANCEL && !state.isFinal()) {
-            // If it was stuck in its copy, only a replay can have rejected it, and both providers have a trace of that.
+            // If it was stuck in its copy, only a replay can have ended it. Both providers have a trace of a rejection,
+            // but only the warehouse can tell that a hold led to no booking.
             return doubtsCharge(order) || state.nextTry() == 0 || state.foundEnding != Ending.NO_ENDING;
         }
         // A replay's steps look the order up themselves.
-        return state.isFinal() ? verb != Verb.REPLAY : doubtsCharge(order);
+        return state.isFinal() ? verb != Verb.REPLAY : doubtsCharge(order) || hasEndedByOneProvider(order);
     }
 
     /** Returns whether the order is behind, in which case it now says so and is being looked up. */
@@ -214,7 +223,7 @@ public final class Reconciler {
                     && shown.made(Effect.BOOKING).isEmpty()) {
                 order.change(state -> {
                     state.unchargedIn = order.tx().incarnation();
-                    state.foundEnding = shown.hintsAtAnEnding() ? Ending.STEP_REJECTED : Ending.NO_ENDING;
+                    state.foundEnding = endingHintedAt(shown);
                 });
                 check(order);
             }
@@ -253,12 +262,22 @@ public final class Reconciler {
         if (stuck && ledger.isCalledOff()) {
             Rejections.calledOff(order, ledger.isCalledOffByDecline());
         } else if (replayed) {
-            Replays.replay(order, false);
+            Replays.retrace(order);
         } else if (stuck && voidIsNews) {
             warnOfVoid(order);
         } else if (stuck && forgotten.mayOweAVoid()) {
             order.publish(new Replayed(Step.PAYMENT, Replayed.Scope.FOLLOW_UPS, OptionalLong.empty()));
         }
+    }
+
+    private static Ending endingHintedAt(Ledger oneProvider) {
+        if (oneProvider.showsAnEnding()) {
+            return Ending.SEEN_AT_ONE_PROVIDER;
+        }
+        if (oneProvider.hintsAtAnEnding()) {
+            return Ending.STEP_REJECTED;
+        }
+        return oneProvider.made(Effect.HOLD).isPresent() ? Ending.SHIPMENT_BOOKED : Ending.NO_ENDING;
     }
 
     private static Ending endingIn(Ledger ledger) {

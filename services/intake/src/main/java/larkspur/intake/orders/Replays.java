@@ -29,11 +29,17 @@ import larkspur.rules.v1.Envelope;
 final class Replays {
     private Replays() {}
 
-    /** @param asked whether an operator has. Otherwise the replay only retraces one that the providers have already seen */
-    static void replay(StoredOrder order, boolean asked) {
+    /** No operator has asked, but the providers show that the order went on at a time which a restore has forgotten. */
+    static void retrace(StoredOrder order) {
+        replay(order, 0);
+    }
+
+    /** @param askedIn the store's incarnation in which an operator asked */
+    static void replay(StoredOrder order, int askedIn) {
         if (order.state().letters.isEmpty()) {
             return;
         }
+        boolean asked = askedIn != 0;
         boolean stuck = order.state().status == Status.STUCK;
         Map<Step, Letter> letters = new EnumMap<>(Step.class);
         order.state().letters.forEach(letter -> letters.put(letter.getStep(), letter));
@@ -64,9 +70,12 @@ final class Replays {
             if (stuck) {
                 state.status = Status.REPLAYING;
                 state.replays++;
-                // After a restore, payment may take up a hold that it had forgotten instead of making one.
-                state.mayRenew =
-                        mayRenew && (state.step != Step.PAYMENT || state.reconciled || Reconciler.isBehind(order));
+                state.replayAskedIn = askedIn;
+                // After a restore, payment may take up a hold that it had forgotten instead of making one. But a job
+                // from before the restore may have made that very hold.
+                boolean mayAdopt =
+                        askedIn == order.tx().incarnation() && (state.reconciled || Reconciler.isBehind(order));
+                state.mayRenew = mayRenew && (state.step != Step.PAYMENT || mayAdopt);
                 Attempts.restart(order.tx(), state);
             } else if (asked
                     && state.status == Status.CONFIRMED
@@ -88,9 +97,9 @@ final class Replays {
         if (dismissAgain) {
             announce(order, Step.PAYMENT, Scope.DISMISS, false);
         }
-        Scope renewing = asked ? Scope.RENEW_HOLD : Scope.RETRACE_RENEWAL;
         for (Letter letter : letters.values()) {
-            Scope resuming = letter.getStep() == Step.PAYMENT && order.state().isRenewing() ? renewing : Scope.RESUME;
+            Scope resuming =
+                    letter.getStep() == Step.PAYMENT && order.state().isRenewing() ? renewalScope(order) : Scope.RESUME;
             announce(order, letter.getStep(), stuck && letter.getForward() ? resuming : Scope.FOLLOW_UPS, false);
         }
     }
@@ -117,7 +126,12 @@ final class Replays {
             Attempts.carryOn(order.tx(), state);
             showAhead(state, Step.PAYMENT, true);
         });
-        announce(order, Step.PAYMENT, Scope.RENEW_HOLD, false);
+        announce(order, Step.PAYMENT, renewalScope(order), false);
+    }
+
+    /** A replay that was asked for before the cold start may have made its one hold already. */
+    private static Scope renewalScope(StoredOrder order) {
+        return order.state().replayAskedIn == order.tx().incarnation() ? Scope.RENEW_HOLD : Scope.RETRACE_RENEWAL;
     }
 
     static void renewed(StoredOrder order, long holdExpiresAt) {

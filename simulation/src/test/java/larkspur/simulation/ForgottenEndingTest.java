@@ -1,0 +1,222 @@
+package larkspur.simulation;
+
+import static larkspur.simulation.RestoreTest.awaitStuck;
+import static larkspur.simulation.RestoreTest.restore;
+import static larkspur.simulation.RestoreTest.run;
+import static larkspur.simulators.Provider.PAYMENT;
+import static larkspur.simulators.Provider.WAREHOUSE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.simulation.RestoreTest.Layout;
+import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An order has ended since the copy, and its capture or void never reached payment, or a provider is down after the restore. */
+class ForgottenEndingTest {
+    private static final int PARKING_SECONDS = 20;
+    private static final int SETTLING_SECONDS = 70;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"authorize", "reserve", "book"})
+    void aConfirmedOrderCanNotBeCancelledWhileTheWarehouseIsDown(String stuckAt) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = waitingAt(shop, stuckAt);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            confirmUncaptured(shop, order);
+            restoreWithDown(shop, copy, "refuse", WAREHOUSE);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    /** Payment shows that it has never had a hold, so nothing can be booked. */
+    @Test
+    void oneWithoutAHoldCan() {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = waitingAt(shop, "authorize");
+            awaitStuck(shop, order);
+            restoreWithDown(shop, shop.world.backups.take(), "refuse", WAREHOUSE);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    /** A look-up that gets no answer may have closed the call's key, which must not pass for a request under it. */
+    @ParameterizedTest
+    @CsvSource({"TOGETHER, refuse", "TOGETHER, hang", "APART, refuse", "APART, hang"})
+    void oneThatGetsStuckAtItsBookingAfterTheRestoreIsConfirmedAgain(Layout layout, String fault) {
+        run(layout, shop -> {
+            SeenOrder order = waitingAt(shop, "book");
+            Backups.Copy copy = shop.world.backups.take();
+            confirmUncaptured(shop, order);
+            restoreWithDown(shop, copy, fault, WAREHOUSE);
+            awaitStuck(shop, order);
+
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    @Test
+    void soIsOneWhoseReplayBookedUnderTheKeyAfterOneInDoubt() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("hang book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            confirmUncaptured(shop, order);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"reserve, false", "book, false", "book, true"})
+    void andOneWhoseHoldHasEndedSince(String operation, boolean stuckInCopy) {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':90}");
+            SeenOrder order = waitingAt(shop, operation);
+            shop.idle(stuckInCopy ? PARKING_SECONDS : 0);
+            Backups.Copy copy = shop.world.backups.take();
+            confirmUncaptured(shop, order);
+            shop.idle(90);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    /** After a plain restart the ledger is the same, and only an operator may have that order charged. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt(boolean stuckInCopy) {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(stuckInCopy ? PARKING_SECONDS : 1);
+            Backups.Copy copy = shop.world.backups.take();
+            confirmUncaptured(shop, order);
+            restoreWithDown(shop, copy, "refuse", WAREHOUSE);
+            shop.idle(PARKING_SECONDS);
+            assertEnds(shop, order, "stuck");
+
+            assertThat(shop.intervene("cancel", order).getProblem()).isEqualTo("booked");
+            shop.intervene("replay", order);
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
+    @Test
+    void unlessThatReplayFailsForGood() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
+            awaitStuck(shop, order);
+            restore(shop, shop.world.backups.take());
+            shop.world.fleet.poison().failEvents("shipping", true);
+            shop.idle(PARKING_SECONDS);
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+            shop.world.fleet.poison().failEvents("shipping", false);
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    /** The outage is shorter than the wait for a look-up, or longer. */
+    @ParameterizedTest
+    @CsvSource({
+        "authorize, DECLINED, PAYMENT, 30",
+        "authorize, OUT_OF_STOCK, PAYMENT, 30",
+        "authorize, OUT_OF_STOCK, PAYMENT, 400",
+        "authorize, UNDELIVERABLE, PAYMENT, 400",
+        "reserve, OUT_OF_STOCK, WAREHOUSE, 30",
+        "reserve, UNDELIVERABLE, WAREHOUSE, 30",
+        "book, UNDELIVERABLE, WAREHOUSE, 30"
+    })
+    void aRejectedOrderThatWasPendingInTheCopyIsRejectedAgain(
+            String operation, RestoreTest.Ending ending, Provider down, int outageSeconds) {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse " + operation);
+            SeenOrder order = placeDoomed(shop, ending);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse void");
+            shop.idle(PARKING_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            restoreWithDown(shop, copy, "refuse", down);
+            shop.idle(outageSeconds);
+
+            assertEnds(shop, order, "rejected");
+            assertThat(shop.executed()).filteredOn("authorize"::equals).hasSizeLessThan(2);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OUT_OF_STOCK", "CANCELLED"})
+    void theCopyIsNotShownIfTheProviderThatIsUpKnowsTheEnding(RestoreTest.Ending ending) {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = placeDoomed(shop, ending);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            boolean cancels = ending == RestoreTest.Ending.CANCELLED;
+            shop.intervene(cancels ? "cancel" : "replay", order);
+            assertEnds(shop, order, cancels ? "cancelled" : "rejected");
+            restoreWithDown(shop, copy, "refuse", PAYMENT);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(List.of(shop.readOnce(order), shop.intervene("replay", order)))
+                    .extracting(Exchange::getProblem)
+                    .containsOnly("unavailable");
+            assertEnds(shop, order, cancels ? "cancelled" : "rejected");
+        });
+    }
+
+    private static SeenOrder placeDoomed(Shop shop, RestoreTest.Ending ending) {
+        Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
+        RestoreTest.doom(shop, request, ending);
+        return shop.ask(request).getOrders(0);
+    }
+
+    private static SeenOrder waitingAt(Shop shop, String operation) {
+        shop.fail("refuse " + operation);
+        SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        shop.idle(1);
+        return order;
+    }
+
+    private static void confirmUncaptured(Shop shop, SeenOrder order) {
+        shop.fail("refuse capture");
+        shop.intervene("replay", order);
+        shop.idle(PARKING_SECONDS);
+        assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+    }
+
+    private static void restoreWithDown(Shop shop, Backups.Copy copy, String fault, Provider down) {
+        shop.world.backups.restore(copy, () -> {
+            shop.heal();
+            shop.world.providers.put(down, "faults", "[{'fault':'" + fault + "'}]");
+        });
+        shop.awaitNodes();
+    }
+
+    private static void assertEnds(Shop shop, SeenOrder order, String status) {
+        shop.heal();
+        shop.idle(SETTLING_SECONDS);
+        assertThat(shop.read(order).getStatus()).isEqualTo(status);
+    }
+}

@@ -1,0 +1,96 @@
+package larkspur.simulation;
+
+import static larkspur.simulation.RestoreTest.awaitStuck;
+import static larkspur.simulation.RestoreTest.restore;
+import static larkspur.simulators.Provider.PAYMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiConsumer;
+import larkspur.load.v1.SeenOrder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One replay authorizes a card once, whatever a cold start has made the steps doubt or forget. */
+class OneHoldAReplayTest {
+    private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
+
+    /** The new hold has ended by the time that intake hears of it. */
+    @Test
+    void aReplayMakesOneHoldAfterARestartToo() {
+        Shop.run(SMALL, Plant.NONE, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            awaitStuck(shop, order);
+            shop.heal();
+            shop.idle(70);
+            List<String> before = restore(shop, shop.world.backups.take());
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':1}");
+            shop.world.fleet.poison().failEvents("intake", true);
+            shop.intervene("replay", order);
+            shop.world.simulation.runFor(Duration.ofMillis(1300));
+            shop.world.fleet.poison().failEvents("intake", false);
+            shop.idle(20);
+
+            assertThat(shop.executed().stream().skip(before.size())).containsOnlyOnce("authorize");
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0}");
+        });
+    }
+
+    /** The job is in the copy, where it waits for the order's look-up. */
+    @ParameterizedTest
+    @ValueSource(strings = {"authorize", "reserve"})
+    void soDoesABulkReplayThatARestoreRunsAgain(String stuckAt) {
+        assertOneHold("refuse " + stuckAt, "refuse reserve", (shop, _) -> {
+            restore(shop, shop.world.backups.take(), "refuse lookup");
+            shop.post("/v1/replays", "{}");
+        });
+    }
+
+    @Test
+    void andOneThatPaymentHadNotReadInTheCopy() {
+        assertOneHold("refuse reserve", "refuse reserve", (shop, order) -> {
+            shop.world.fleet.poison().failEvents("payment", true);
+            shop.intervene("replay", order);
+            shop.world.simulation.runFor(Duration.ofMillis(100));
+            shop.world.fleet.poison().failEvents("payment", false);
+        });
+    }
+
+    @Test
+    void andTheReplayOfAFailedCapture() {
+        assertOneHold("refuse capture", "refuse reserve", (shop, order) -> {
+            shop.heal();
+            shop.idle(70);
+            shop.fail("refuse capture");
+            shop.intervene("replay", order);
+            shop.idle(1);
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0.001}");
+        });
+    }
+
+    /** The copy is taken once the replay has been asked for. The hold that it then makes has ended by the restore. */
+    private static void assertOneHold(String before, String since, BiConsumer<Shop, SeenOrder> replay) {
+        List<String> afterRestore = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            shop.fail(before);
+            SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
+                    .getOrders(0);
+            shop.idle(40);
+            replay.accept(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            int known = shop.executed().size();
+            shop.fail(since);
+            shop.idle(70);
+            assertThat(shop.executed().stream().skip(known)).containsOnlyOnce("authorize");
+            int executed = restore(shop, copy).size();
+            shop.idle(70);
+            return shop.executed().stream().skip(executed).toList();
+        });
+
+        assertThat(afterRestore).doesNotContain("authorize");
+    }
+}
