@@ -39,7 +39,18 @@ is behind now says so (`UncheckedClockTest.aCallThatWaitedOnlyForTheTimeCastsNoD
 
 **A lead that did not hold.** A `Date` that is an hour behind `expires_at` gets nothing booked on an ended hold, since the warehouse refuses by `Execute-Before` (`UncheckedClockTest`). The margin is lost.
 
-**What can't be had.** With both providers silent, two starts on one copy differ only in the nodes' clocks. The second can't know what the first showed, so if the clocks were ahead at the first, its version is lower. Only a 503 for every open order would
-avoid that, after every plain restart in such an outage too. `AcrossRestoresTest.norWhileBothProvidersAre` is expected to fail.
-
 **A lead that is not reproduced.** A tester once saw `held` 2 to 5 s past a hold's end. By the code, a simulator that has stalled dates its first answers from before the stall, and a node follows that `Date` back until the next answer.
+
+## A node that has heard neither provider
+
+It went by its own clock. One that was behind showed `held` for a hold that had ended. One that was wrong either way gave a version that another start on the same copy could not follow.
+
+**Fix.** Such a node claims nothing that needs the time. A hold that can expire reads `unknown`, and `held` again once a provider has answered. After a cold start an order's version owes its leap, also through the changes that its
+failing attempts make, and the order answers 503 until it can take it. Any answer of the warehouse now sets its clock, and not only that to a probe.
+
+**Wrong guess.** I had argued that this can't be had, since two starts on one copy differ only in their clocks. That shows only that no version can be given, and a 503 needs none.
+
+**Tests.** `UncheckedClockTest.aNodeThatHasHeardNoProviderClaimsNoHold` and `AcrossRestoresTest.norWhileBothProvidersAre`. The seeds' excuse for a version that falls with a stepped clock is gone.
+
+**Cost.** After a restart of all nodes with both providers down, older unfinished orders and their customers' lists answer 503, where those that were moving showed the copy. New orders can be read by their ids. An order that
+finishes in that time is not archived until it has been read once. Two more flags in an order's row.

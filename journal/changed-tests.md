@@ -193,3 +193,6 @@ Nobody has read the changes to `Closing.parkedOrders`, `LostDiskTest`, two cases
 For [endings that a restore forgets](bug-confirmed-order-cancelled-after-restore.md), three cases now expect the safer answer. In `RestartInOutageTest` a cancellation in an outage of the warehouse gets 503 and succeeds afterwards, and a
 rejected order ends `rejected` where it stayed `stuck`. `SameEndingTest.aRenewalThatWasDeclined…` finds its order stuck in the backlog, since a read of it gets 503. Three cases that were expected to fail moved from `BeyondARestoreTest` to
 `ForgottenEndingTest` and `OneHoldAReplayTest`. The outside check takes 409 `booked` as it takes `turned_down`: only after a restart of all nodes, and with that verdict in the ledger.
+
+`AcrossRestoresTest.norWhileBothProvidersAre` was expected to fail on a read's version. That read now gets 503, so the test takes every version that is shown, also once the providers answer. `AcrossRestores` took any release for a
+cancellation's mark. In seed 7000602 no provider had heard of the cancellation, and the release followed a rejection after the first of two restores. A release now counts only under a cancellation's key.

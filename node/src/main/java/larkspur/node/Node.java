@@ -80,7 +80,8 @@ public record Node(
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
         RegionGates payment = new RegionGates(clocks.regions(), settings.shards(), settings.callTimeout(), newGate);
-        RegionGates warehouse = new RegionGates(warehouseRegions, settings.shards(), settings.callTimeout(), newGate);
+        RegionGates warehouse =
+                new RegionGates(clocks.warehouseRegions(), settings.shards(), settings.callTimeout(), newGate);
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
                 world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());

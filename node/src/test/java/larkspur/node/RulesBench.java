@@ -412,6 +412,11 @@ final class RulesBench {
         }
 
         @Override
+        public boolean hasHeardTime(Subject subject) {
+            return true;
+        }
+
+        @Override
         public long wallMillis() {
             return wallMillis;
         }

@@ -23,6 +23,7 @@ public final class PaymentClocks implements ProviderTime {
     private final List<ProviderClock> clocks;
     private final List<HttpClient> watched;
     private final ProviderClock warehouseClock;
+    private final List<HttpClient> watchedWarehouse;
 
     /** A node may have no calls to make, so this begins to probe the providers. */
     public PaymentClocks(Loop loop, InstantSource own, List<HttpClient> payment, List<HttpClient> warehouse) {
@@ -32,13 +33,19 @@ public final class PaymentClocks implements ProviderTime {
                 .mapToObj(region -> clocks.get(region).watch(payment.get(region)))
                 .toList();
         this.warehouseClock = new ProviderClock(loop, own);
+        this.watchedWarehouse = warehouse.stream().map(warehouseClock::watch).toList();
         IntStream.range(0, payment.size()).forEach(region -> probeIfQuiet(region, 0));
-        probeUntilKnown(warehouse.stream().map(warehouseClock::watch).toList(), 0);
+        probeUntilKnown(0);
     }
 
     /** Payment's regions again. Their answers set the clocks. */
     public List<HttpClient> regions() {
         return watched;
+    }
+
+    /** The same for the warehouse's. */
+    public List<HttpClient> warehouseRegions() {
+        return watchedWarehouse;
     }
 
     @Override
@@ -50,6 +57,11 @@ public final class PaymentClocks implements ProviderTime {
     @Override
     public boolean isChecked(ByteString order) {
         return clockOf(order).isChecked();
+    }
+
+    @Override
+    public boolean isHeard(ByteString order) {
+        return warehouseClock.isChecked() || isChecked(order);
     }
 
     private ProviderClock clockOf(ByteString order) {
@@ -65,10 +77,13 @@ public final class PaymentClocks implements ProviderTime {
         loop.schedule(clock.isChecked() ? ProviderClock.FRESH : FIRST_ASKING, () -> probeIfQuiet(region, answers));
     }
 
-    private void probeUntilKnown(List<HttpClient> warehouse, int turn) {
+    private void probeUntilKnown(int turn) {
         if (!warehouseClock.isChecked() && !clocks.stream().allMatch(ProviderClock::isChecked)) {
-            warehouse.get(turn).send(HttpProvider.healthCheck(Operation.RESERVE), FIRST_ASKING, _ -> {});
-            loop.schedule(FIRST_ASKING, () -> probeUntilKnown(warehouse, (turn + 1) % warehouse.size()));
+            // One operation may be down by itself.
+            int regions = watchedWarehouse.size();
+            Operation operation = turn < regions ? Operation.RESERVE : Operation.RELEASE;
+            watchedWarehouse.get(turn % regions).send(HttpProvider.healthCheck(operation), FIRST_ASKING, _ -> {});
+            loop.schedule(FIRST_ASKING, () -> probeUntilKnown((turn + 1) % (2 * regions)));
         }
     }
 }

@@ -86,6 +86,9 @@ public interface Transaction extends Rows {
     /** False until that provider has answered this node. Its time is then an estimate, on which nothing may be decided. */
     boolean knowsProviderTime(Subject subject);
 
+    /** False until any provider has answered this node. The estimate is then the node's own time of day, which may be far off. */
+    boolean hasHeardTime(Subject subject);
+
     /** How long the store has had a leader. It never runs fast, and slips back a few seconds at most when the leader changes. */
     long elapsedMillis();
 

@@ -15,7 +15,7 @@ import larkspur.verify.evidence.Sighting;
  * Judges what the other checks must leave out: the answers between a copy and its restore. An order of the copy may go back to an
  * earlier status for a while, but its version may not, and it must end as its customer was told.
  */
-record AcrossRestores(Plan plan, Backups backups, List<Call> calls, Story story) {
+record AcrossRestores(Backups backups, List<Call> calls, Story story) {
     /** Takes every answer that was ever given, with the closing audit last. Returns what is broken, in words. */
     List<String> judge(List<Exchange> answers) {
         Map<String, List<Sighting>> byOrder = new LinkedHashMap<>();
@@ -47,10 +47,7 @@ record AcrossRestores(Plan plan, Backups backups, List<Call> calls, Story story)
                 return flaw("one version names two states", forgotten, later);
             }
             if (version < was.getVersion() && forgotten.answeredMicros() < later.sentMicros()) {
-                if (!mayBothBeFromSteppedClocks(version)) {
-                    return flaw("its version went back", forgotten, later);
-                }
-                story.count("versions that fell across a restore with a clock step, a known issue", 1);
+                return flaw("its version went back", forgotten, later);
             }
         }
         Sighting end = all.getLast();
@@ -64,11 +61,6 @@ record AcrossRestores(Plan plan, Backups backups, List<Call> calls, Story story)
         return flaw("a final status changed", forgotten, end);
     }
 
-    /** After a cold start a version is the time of day, and so has 13 digits. */
-    private boolean mayBothBeFromSteppedClocks(long lowerVersion) {
-        return plan.faults().contains(Fault.CLOCK_STEP) && lowerVersion > Integer.MAX_VALUE;
-    }
-
     /** The providers are all that outlasts a restore. */
     private boolean leftAMark(SeenOrder order) {
         return calls.stream()
@@ -77,10 +69,10 @@ record AcrossRestores(Plan plan, Backups backups, List<Call> calls, Story story)
                         && isMark(call));
     }
 
-    /** Payment also voids of its own accord. A cancellation's void is told by its try, which counts from 1,000,001. */
+    /** A rejection is voided and released too. A cancellation's undo is told by its try, which counts from 1,000,001. */
     private static boolean isMark(Call call) {
         return Set.of("unbooked", "released", "voided", "nothing").contains(call.getResult())
-                && (!call.getOperation().equals("void") || call.getKey().matches(".*-try\\d{7,}"));
+                && (call.getOperation().equals("unbook") || call.getKey().matches(".*-try\\d{7,}"));
     }
 
     private static Optional<String> flaw(String what, Sighting before, Sighting after) {

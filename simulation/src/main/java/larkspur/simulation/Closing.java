@@ -161,7 +161,7 @@ final class Closing {
         List<Call> calls = world.backups.ofRememberedOrders(
                 world.providers.calls(),
                 Stream.concat(history.stream(), audit.stream()).toList());
-        failures.addAll(new AcrossRestores(world.plan, world.backups, world.providers.calls(), world.story)
+        failures.addAll(new AcrossRestores(world.backups, world.providers.calls(), world.story)
                 .judge(Stream.concat(world.clients.history().stream(), audit.stream())
                         .toList()));
         Evidence evidence = new Evidence(history, audit, calls);

@@ -3,11 +3,15 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AcrossRestoresTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
@@ -21,7 +25,7 @@ class AcrossRestoresTest {
         Exchange.Builder told = answer(copy.micros() + 1, 9, "confirmed");
         backups.restore(copy);
         long now = shop.world.story.micros();
-        var judge = new AcrossRestores(SMALL, backups, List.of(), shop.world.story);
+        var judge = new AcrossRestores(backups, List.of(), shop.world.story);
 
         assertThat(judge.judge(
                         List.of(told.build(), answer(now, 10, "confirmed").build())))
@@ -46,13 +50,35 @@ class AcrossRestoresTest {
                 .isSorted();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "until a provider has answered, a version is the leader's time of day",
-            withExceptions = AssertionError.class)
-    void norWhileBothProvidersAre() {
-        assertThat(versionsAcrossAClockStep("hang authorize", "hang reserve", "hang lookup"))
-                .isSorted();
+    /** The order changes in the silence, as its attempts fail. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400})
+    void norWhileBothProvidersAre(int silentSeconds) {
+        List<Long> versions = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            List<Long> shown = new ArrayList<>();
+            for (int hours : List.of(1, -1)) {
+                SMALL.founders().forEach(node -> shop.world.fleet.stepClock(node, hours));
+                shop.world.backups.restore(
+                        copy,
+                        () -> Stream.of(Provider.values())
+                                .forEach(provider ->
+                                        shop.world.providers.put(provider, "faults", "[{'fault':'hang'}]")));
+                shop.awaitNodes();
+                shop.idle(hours > 0 ? silentSeconds : 0);
+                Stream.of(shop.readOnce(order), shop.intervene("replay", order))
+                        .flatMap(answer -> answer.getOrdersList().stream())
+                        .forEach(seen -> shown.add(seen.getVersion()));
+                shop.fail("refuse authorize");
+                shop.idle(20);
+                shown.add(shop.read(order).getVersion());
+            }
+            return shown;
+        });
+
+        assertThat(versions).isSorted();
     }
 
     private static List<Long> versionsAcrossAClockStep(String... faults) {

@@ -17,6 +17,8 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UncheckedClockTest {
     private static final Plant CLOCK_AHEAD = new Plant() {
@@ -199,6 +201,26 @@ class UncheckedClockTest {
             assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
             shop.heal();
             shop.idle(70);
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, unknown", "86400, held"})
+    void aNodeThatHasHeardNoProviderClaimsNoHold(int lifetimeSeconds, String onceHeard) {
+        Shop.run(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':" + lifetimeSeconds + "}");
+            shop.fail("refuse reserve");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            RestoreTest.awaitStuck(shop, order);
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'hang'}]");
+            restartBehindWithPaymentSilent(shop);
+            shop.idle(30);
+
+            assertThat(shop.read(order).getHold()).isEqualTo("unknown");
+            shop.heal();
+            shop.idle(20);
+            assertThat(shop.read(order).getHold()).isEqualTo(onceHeard);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
         });
     }
 

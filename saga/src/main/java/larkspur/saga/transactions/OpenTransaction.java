@@ -277,6 +277,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public boolean hasHeardTime(Subject subject) {
+        return store.world().providerTime().isHeard(subject.key());
+    }
+
+    @Override
     public long elapsedMillis() {
         return store.elapsedMillis();
     }

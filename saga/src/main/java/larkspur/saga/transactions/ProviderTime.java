@@ -10,4 +10,9 @@ public interface ProviderTime {
     default boolean isChecked(ByteString subject) {
         return true;
     }
+
+    /** Whether the time, or its estimate, comes from any provider, and not from the node's own clock. */
+    default boolean isHeard(ByteString subject) {
+        return isChecked(subject);
+    }
 }

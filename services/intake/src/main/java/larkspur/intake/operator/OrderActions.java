@@ -34,6 +34,9 @@ public final class OrderActions {
             return Storefront.vetted(
                     Reply.newBuilder().setOrder(order.get().show()).setRepeated(true), List.of(order.get()));
         }
+        if (order.get().lacksVersion()) {
+            return Storefront.refuse(Refusal.NOT_RECONCILED);
+        }
         boolean changesNothing = verb == Verb.REPLAY && order.get().letterCount() == 0;
         Optional<Refusal> refusal = Interventions.apply(verb, order.get(), tx.incarnation());
         if (refusal.isPresent()) {

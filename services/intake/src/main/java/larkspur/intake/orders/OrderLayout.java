@@ -80,7 +80,9 @@ enum OrderLayout implements Layout<OrderState> {
                 .flag(order.countsOnPayment)
                 .number(order.foundEnding.getNumber())
                 .number(order.unsentFromTry)
-                .number(order.replayAskedIn);
+                .number(order.replayAskedIn)
+                .flag(order.owesLeap)
+                .flag(order.holdUntimed);
     }
 
     @Override
@@ -128,6 +130,8 @@ enum OrderLayout implements Layout<OrderState> {
             order.foundEnding = OrderRow.Ending.forNumber(record.count());
             order.unsentFromTry = record.count();
             order.replayAskedIn = record.count();
+            order.owesLeap = record.flag();
+            order.holdUntimed = record.flag();
         }
         return order;
     }
@@ -180,6 +184,8 @@ enum OrderLayout implements Layout<OrderState> {
         order.mayRenew = open.getMayRenew();
         order.warnedOfVoid = open.getWarnedOfVoid();
         order.changedIn = row.getChangedIn();
+        order.owesLeap = row.getOwesLeap();
+        order.holdUntimed = row.getHoldUntimed();
         order.unchargedIn = open.getUnchargedIn();
         order.countsOnPayment = open.getCountsOnPayment();
         order.foundEnding = open.getFoundEnding();
@@ -208,6 +214,8 @@ enum OrderLayout implements Layout<OrderState> {
                 .setDismissed(order.dismissed)
                 .setIncarnation(order.incarnation)
                 .setChangedIn(order.changedIn)
+                .setOwesLeap(order.owesLeap)
+                .setHoldUntimed(order.holdUntimed)
                 .setUnverified(order.unverified);
         for (long entry : order.history) {
             row.addHistory(entry);

@@ -62,6 +62,12 @@ final class OrderState implements Cloneable {
     /** Until it is finished: the store's incarnation in which it last changed. */
     int changedIn;
 
+    /** It has changed since a cold start, but its version could not leap, since no provider had told the time. */
+    boolean owesLeap;
+
+    /** Readers have been told that its hold is unknown, since no provider had told the time. */
+    boolean holdUntimed;
+
     // The rest matters only until it is final.
 
     /** The time spent failing in this step and replay, as of the readings of the outage clock that follow. */
@@ -148,7 +154,7 @@ final class OrderState implements Cloneable {
 
     /** It is final, nothing is owed on it, and no operator is needed. */
     boolean isFinished() {
-        return tally() == Tally.FINISHED && letters.isEmpty() && holdExpiresAt == 0;
+        return tally() == Tally.FINISHED && letters.isEmpty() && holdExpiresAt == 0 && !owesLeap;
     }
 
     Tally tally() {

@@ -32,8 +32,13 @@ final class Overdue {
     static void note(StoredOrder order) {
         OrderState state = order.state();
         Transaction tx = order.tx();
+        boolean heard = order.hasHeardTime();
+        boolean untimed = !heard && state.hasHoldThatMayLapse() && state.holdExpiresAt != 0;
+        if (untimed != state.holdUntimed || (state.owesLeap && heard)) {
+            order.change(next -> next.holdUntimed = untimed);
+        }
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.
-        if (state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
+        if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
         if (Attempts.hasPassedNextAttempt(tx, order.subject().key(), state)) {

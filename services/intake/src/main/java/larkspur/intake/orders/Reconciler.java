@@ -61,7 +61,7 @@ public final class Reconciler {
      */
     static boolean withholds(StoredOrder order) {
         OrderState state = order.state();
-        if (hasEndedByOneProvider(order)) {
+        if (hasEndedByOneProvider(order) || order.lacksVersion()) {
             return true;
         }
         return state.status == Status.STUCK
@@ -170,7 +170,7 @@ public final class Reconciler {
     }
 
     static Hold shownHold(OrderState state) {
-        return state.unverified && !state.isSettled() ? Hold.UNKNOWN : state.hold;
+        return state.holdUntimed || (state.unverified && !state.isSettled()) ? Hold.UNKNOWN : state.hold;
     }
 
     static Charge shownCharge(OrderState state) {

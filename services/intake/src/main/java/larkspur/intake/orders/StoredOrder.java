@@ -129,6 +129,16 @@ public final class StoredOrder {
         return tx.knowsProviderTime(subject);
     }
 
+    boolean hasHeardTime() {
+        return tx.hasHeardTime(subject);
+    }
+
+    /** Whether it can't be shown, since its first version after a cold start must be the time, and no provider has told that. */
+    public boolean lacksVersion() {
+        return (state.owesLeap || (!state.isFinished() && !state.isSettled() && state.changedIn != tx.incarnation()))
+                && !hasHeardTime();
+    }
+
     /** The time of day as the history counts it. */
     long age() {
         return Math.max(0, tx.wallMillis() - acceptedAt(ref(), state.stampAheadMillis));
@@ -154,9 +164,12 @@ public final class StoredOrder {
         if (shows) {
             state.version++;
         }
-        if (shows && !wasFinished && state.changedIn != tx.incarnation()) {
+        state.owesLeap |= shows && !wasFinished && state.changedIn != tx.incarnation();
+        if (state.owesLeap && hasHeardTime()) {
             state.version = versionAfterColdStart(state.version);
+            state.owesLeap = false;
         }
+        state.holdUntimed &= state.hasHoldThatMayLapse();
         state.changedIn = tx.incarnation();
         if (state.isFinal()) {
             state.close();
@@ -196,7 +209,7 @@ public final class StoredOrder {
                 tx,
                 event.setOrder(subject.key())
                         .setSequence(++state.feedEvents)
-                        .setVersion(state.version)
+                        .setVersion(state.owesLeap ? versionAfterColdStart(state.version) : state.version)
                         .setAt(tx.wallMillis())
                         .setTraceparent(subject.traceparent())
                         .build());
