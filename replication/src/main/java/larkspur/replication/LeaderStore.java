@@ -9,6 +9,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import larkspur.replication.v1.ColdStart;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
 import larkspur.storage.Draft;
@@ -35,6 +36,10 @@ final class LeaderStore implements Store {
     private final Runnable requestSeal;
     private final boolean coldStart;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
+
+    /** Joins the leader's first write, since only that write makes the cold start count. */
+    private @Nullable ColdStart unwritten;
+
     private @Nullable Leader leader;
     private List<Runnable> tasks = new ArrayList<>();
     private @Nullable ByteString change;
@@ -47,12 +52,13 @@ final class LeaderStore implements Store {
     private Room room = Room.ROOM_ENOUGH;
     private boolean deposed;
 
-    LeaderStore(Consensus consensus, Rows rows, Supplier<Worker> readers, boolean coldStart, Runnable requestSeal) {
+    LeaderStore(Consensus consensus, Rows rows, Supplier<Worker> readers, StartGate gate, Runnable requestSeal) {
         this.readers = readers;
-        this.coldStart = coldStart;
         this.consensus = consensus;
         this.rows = rows;
         this.draft = new Draft(rows);
+        this.coldStart = !ColdStartRow.settles(draft, gate.doubts());
+        this.unwritten = coldStart ? gate.coldStart() : null;
         this.requestSeal = requestSeal;
         this.lastIndex = rows.applied().index();
     }
@@ -179,6 +185,10 @@ final class LeaderStore implements Store {
             return;
         }
         leader.sealing();
+        if (unwritten != null && draft.uncommittedBytes() > 0) {
+            ColdStartRow.write(draft, unwritten);
+            unwritten = null;
+        }
         ByteString effects = draft.seal();
         Future<?> confirmation = null;
         if (effects != null) {

@@ -179,7 +179,7 @@ final class Replica {
                 message.setPlan(group.assignment().plan());
             }
             if (message.hasVote()) {
-                message.setDoubtsLog(gate.doubtsLog());
+                message.addAllDoubts(gate.doubts());
             }
             message.setCanLead(isReady() && mayStand())
                     .setNotYet(needsTurn() && !host.uptake.hasInvited(this))
@@ -234,8 +234,8 @@ final class Replica {
         if (takesNoEntries && message.getAppend().getEntriesCount() > 0) {
             return;
         }
-        if (message.getDoubtsLog() && consensus.countsVote(message)) {
-            gate.shareDoubt(message.getTerm());
+        if (message.getDoubtsCount() > 0 && consensus.countsVote(message)) {
+            gate.shareDoubts(message.getTerm(), message.getDoubtsList());
         }
         consensus.receive(from, message);
         if (message.hasAppend() && message.getTerm() == consensus.term()) {
@@ -363,8 +363,7 @@ final class Replica {
         }
         if (reign.awaitsStore() && !rows.areLost() && rows.applied().term() == consensus.term()) {
             reign.serve(
-                    new LeaderStore(
-                            consensus, rows, host::nextReader, !gate.hasStayedUp(), () -> host.commit.include(this)),
+                    new LeaderStore(consensus, rows, host::nextReader, gate, () -> host.commit.include(this)),
                     host.pressure,
                     onLeading);
         }

@@ -1,5 +1,6 @@
 package larkspur.replication;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import larkspur.replication.v1.Answer;
 import larkspur.replication.v1.Ask;
+import larkspur.replication.v1.ColdStart;
 import larkspur.replication.v1.Envelope;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.NodeEpoch;
@@ -83,6 +85,9 @@ final class StartGate {
     private int firstLiveTerm = Integer.MAX_VALUE;
 
     private boolean stayedUp;
+
+    /** The doubts that came with votes for this replica. */
+    private final Set<NodeEpoch> sharedDoubts = new LinkedHashSet<>();
 
     /**
      * @param gone the nodes whose disks an operator has declared gone, which count as empty
@@ -184,11 +189,12 @@ final class StartGate {
 
     private List<NodeEpoch> epochsOfMembers() {
         return required().stream()
-                .map(node -> NodeEpoch.newBuilder()
-                        .setNode(node)
-                        .setEpoch(epochs.latest(node))
-                        .build())
+                .map(node -> nodeEpoch(node, epochs.latest(node)))
                 .toList();
+    }
+
+    private static NodeEpoch nodeEpoch(int node, long epoch) {
+        return NodeEpoch.newBuilder().setNode(node).setEpoch(epoch).build();
     }
 
     /** Returns whether a peer has admitted a later epoch than this gate's. The next gate's will then be later still. */
@@ -289,15 +295,27 @@ final class StartGate {
         return group.members().getVotersList().contains(node);
     }
 
-    /** Whether a majority may have lost a commit together, and no leader's write is known to have recorded that. */
-    boolean doubtsLog() {
-        return isPastFloor() ? !stayedUp : !areWitnessesEnough();
+    /** The starts at which a majority may have lost a commit together, if no leader's write is known to have recorded that. */
+    List<NodeEpoch> doubts() {
+        Set<NodeEpoch> doubts = new LinkedHashSet<>(sharedDoubts);
+        if (isPastFloor() ? !stayedUp : !areWitnessesEnough()) {
+            doubts.add(nodeEpoch(group.self(), epoch));
+        }
+        return List.copyOf(doubts);
     }
 
-    /** This replica is being elected with the vote of one that {@link #doubtsLog doubts}, so its term must start cold. */
-    void shareDoubt(int term) {
-        stayedUp = false;
+    /** This replica is being elected with a vote that has {@link #doubts}, which its term must settle. */
+    void shareDoubts(int term, List<NodeEpoch> doubts) {
+        sharedDoubts.addAll(doubts);
         firstLiveTerm = term;
+    }
+
+    /** What a cold start settles, if this replica makes one now. */
+    ColdStart coldStart() {
+        return ColdStart.newBuilder()
+                .addEpochs(nodeEpoch(group.self(), epoch))
+                .addAllEpochs(epochsOfMembers())
+                .build();
     }
 
     /**
@@ -305,12 +323,15 @@ final class StartGate {
      * leader that it has heard from since it caught up, or that was elected since it started. That leader's first write recorded the cold start, if there was one.
      */
     boolean hasStayedUp() {
-        return isPastFloor() && stayedUp;
+        return isPastFloor() && stayedUp && sharedDoubts.isEmpty();
     }
 
     /** Takes each applied entry that a leader's store wrote. */
     void appliedWrite(Position entry) {
-        stayedUp |= open && entry.term() >= firstLiveTerm;
+        if (open && entry.term() >= firstLiveTerm) {
+            stayedUp = true;
+            sharedDoubts.clear();
+        }
     }
 
     /** The peers that have not answered, or else those whose logs it must reach. */
@@ -350,7 +371,11 @@ final class StartGate {
             return;
         }
         // A learner may have passed its gate before a member restarted, and that member need not have asked it.
-        if (message.hasAppend() && group.members().getLearnersList().contains(to)) {
+        boolean toLearner =
+                message.hasAppend() && group.members().getLearnersList().contains(to);
+        // A cold start settles only the epochs that its leader knows of, and a peer's answer may be the only news of
+        // one.
+        if (toLearner || message.getDoubtsCount() > 0) {
             message.addAllEpochs(epochsOfMembers());
         }
         send.accept(to, Envelope.newBuilder().setRaft(message.setTicket(peer.ticketHeld)));

@@ -12,7 +12,6 @@ import larkspur.replication.Stores;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a leader takes its group for one in which too few replicas stayed up. */
 class ColdStartTest {
@@ -142,15 +141,8 @@ class ColdStartTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a gate that opens late starts its group cold again", withExceptions = AssertionError.class)
     void aGateThatOpensAfterTheColdStartCausesNoSecondOne() {
-        NODES.forEach(cluster::start);
-        cluster.stores(LATE).holdGates(false);
-        simulation.runFor(Duration.ofSeconds(3));
-        terms.clear();
-        List.of(0, LATE).forEach(cluster::kill);
-        List.of(0, LATE).forEach(cluster::start);
-        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+        restartTwoUntilColdStart();
         simulation.runFor(Duration.ofMillis(130));
 
         // Only the late one's vote can elect the next leader.
@@ -159,6 +151,54 @@ class ColdStartTest {
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(terms).filteredOn(Term::cold).hasSize(1);
+    }
+
+    /** The next leader has stayed up, and knows of the cold start only by its rows. */
+    @Test
+    void norDoesAReplicaThatMissedTheColdStartAndVotesAtALaterFailover() {
+        restartTwoUntilColdStart();
+        simulation.network().isolate(LATE);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(5));
+        terms.clear();
+
+        cluster.kill(0);
+        simulation.network().heal();
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+
+        assertThat(terms).containsExactly(new Term(2, false));
+    }
+
+    @Test
+    void aColdStartSettlesNoRestoreThatFollowsIt() {
+        restartTwoUntilColdStart();
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(5));
+        List<SimulatedDisk> copies =
+                NODES.stream().map(node -> cluster.disk(node).backUp()).toList();
+        simulation.network().isolate(2);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        restore(0, copies);
+        restore(LATE, copies);
+        cluster.stores(LATE).holdGates(false);
+        terms.clear();
+        writing = false;
+        simulation.network().heal();
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
+
+        assertThat(terms.getFirst().cold()).isTrue();
+    }
+
+    /** Leaves the late one's gate held. */
+    private void restartTwoUntilColdStart() {
+        NODES.forEach(cluster::start);
+        cluster.stores(LATE).holdGates(false);
+        simulation.runFor(Duration.ofSeconds(3));
+        terms.clear();
+        List.of(0, LATE).forEach(cluster::kill);
+        List.of(0, LATE).forEach(cluster::start);
+        simulation.runUntil(() -> !terms.isEmpty(), Office.PATIENCE);
     }
 
     private void restore(int node, List<SimulatedDisk> copies) {
