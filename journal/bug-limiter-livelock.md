@@ -27,5 +27,17 @@ spaces them, and other calls stand back for an urgent one. The test is `ProxyRef
 | It answers 429 | 419 and 423 | 302 and 340 | 522 and 529 |
 | It answers 503 | 515 | 195 | 200 |
 
-**Still open** with 503 (`soItIsIfTheLimiterAnswers503`). Spacing doesn't help there, since a 503 never lowers the rate. If it did, a provider that fails some calls at random would have its healthy orders held back, which
-`PartialTroubleTest` forbids. I did not try to tell the two apart by the time between requests.
+**With 503** spacing did not help, since a 503 never lowered the rate. If every 503 did, a provider that fails some calls at random would have its healthy orders held back. `LimiterWatch` now tells the two apart by the
+time between requests: only a limiter refuses those right behind a pass more often than the rest. Its 503s then count as 429s, and stay in doubt. The tests are `LimiterWatchTest`, and `ProxyRefusalTest.soItIsIfTheLimiterAnswers503`, which failed before and now charges over 600.
+
+The first version asked for strong evidence always. It passed that test, where one node sends everything, but each of three real nodes took 3 to 9 s to decide, and by then nearly every order owed a look-up. Weak evidence now does, unless the
+region has lately served two requests that left together.
+
+| Captures in 45 s: three real nodes, 1,200 orders, nginx at 50 a second with no burst | One run each |
+|---|---|
+| Release 0.2.0, with 503 | 604 |
+| Strong evidence only, with 503 | 360 |
+| Now, with 503 | 442 |
+| Now, with 429 | 399 |
+
+**Cost.** A wrong finding treats an operation's bare 503s as 429s for 10 s. Behind such a limiter, a provider's own random 503s lower the rate too. With either status, one node mostly took the whole rate while the others made a call or two a second.

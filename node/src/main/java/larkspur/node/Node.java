@@ -20,6 +20,7 @@ import larkspur.intake.v1.Request;
 import larkspur.payment.Payment;
 import larkspur.platform.Disk;
 import larkspur.platform.Network.Topic;
+import larkspur.providers.LimiterWatch;
 import larkspur.providers.PaymentClocks;
 import larkspur.providers.RegionGates;
 import larkspur.replication.Stores;
@@ -79,9 +80,10 @@ public record Node(
         }
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
-        RegionGates payment = new RegionGates(clocks.regions(), settings.shards(), settings.callTimeout(), newGate);
-        RegionGates warehouse =
-                new RegionGates(clocks.warehouseRegions(), settings.shards(), settings.callTimeout(), newGate);
+        Function<List<HttpClient>, RegionGates> gatesTo = regions -> new RegionGates(
+                LimiterWatch.over(regions, world.loop()::nanoTime), settings.shards(), settings.callTimeout(), newGate);
+        RegionGates payment = gatesTo.apply(clocks.regions());
+        RegionGates warehouse = gatesTo.apply(clocks.warehouseRegions());
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
                 world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());

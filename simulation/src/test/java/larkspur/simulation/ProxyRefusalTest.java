@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Refusals that don't name the call's key: a proxy's, or those of an adapter that never does. */
 class ProxyRefusalTest {
@@ -143,9 +142,6 @@ class ProxyRefusalTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A 503 doesn't lower the rate, and each costs a look-up and a back-off",
-            withExceptions = AssertionError.class)
     void soItIsIfTheLimiterAnswers503() {
         assertThat(chargedBehind(503)).isGreaterThan(600);
     }

@@ -1,0 +1,138 @@
+package larkspur.providers;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import larkspur.providers.Spacing.Fate;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds a rate limiter that answers 503 in front of one region, by the {@link Spacing} of what it passes. It then reports those
+ * refusals as 429s, which lower the gate's rate. Either status leaves the call in doubt. For the loop's thread.
+ */
+public final class LimiterWatch implements HttpClient {
+    private static final long SECOND = 1_000_000_000;
+    private static final long JUDGE_EVERY_NANOS = SECOND / 20;
+    private static final long EVIDENCE_LASTS_NANOS = 10 * SECOND;
+
+    /** Chance gives this once in a million times. */
+    private static final double STRONG_EVIDENCE = 14;
+
+    /** Each refusal until the finding costs a look-up. So less will do if the region has not been seen to take two requests at once. */
+    private static final double WEAK_EVIDENCE = 3;
+
+    private static final long AT_ONCE_NANOS = 1_000_000;
+    private static final long AT_ONCE_LASTS_NANOS = 600 * SECOND;
+
+    /** A gate that has slowed down gives no more evidence. So a finding ends, and lasts longer each time that it is soon made again. */
+    private static final long FIRST_FINDING_NANOS = 10 * SECOND;
+
+    private static final long LONGEST_FINDING_NANOS = 360 * SECOND;
+    private static final int GROWTH_OF_A_FINDING = 6;
+
+    /** An operation that serves none of so many requests, for so long, is down, behind a limiter or not. */
+    private static final int OUTAGE_REQUESTS = 16;
+
+    private static final long OUTAGE_NANOS = 3 * SECOND;
+
+    /** An operation's refusals since it last served a request. */
+    private static final class Run {
+        private int refusals;
+        private long since;
+
+        boolean isOutage(long now) {
+            return refusals >= OUTAGE_REQUESTS && now - since >= OUTAGE_NANOS;
+        }
+    }
+
+    private final HttpClient client;
+    private final LongSupplier clock;
+    private final Spacing spacing = new Spacing();
+    private final Map<String, Run> runs = new HashMap<>();
+    private long judgeAt;
+    private long foundUntil = -LONGEST_FINDING_NANOS;
+    private long findingNanos;
+    private long lastServedSentAt = -SECOND;
+    private long takesTwoAtOnceUntil;
+
+    LimiterWatch(HttpClient client, LongSupplier nanoTime) {
+        this.client = client;
+        long origin = nanoTime.getAsLong();
+        this.clock = () -> nanoTime.getAsLong() - origin;
+    }
+
+    public static List<HttpClient> over(List<HttpClient> regions, LongSupplier nanoTime) {
+        return regions.stream()
+                .<HttpClient>map(region -> new LimiterWatch(region, nanoTime))
+                .toList();
+    }
+
+    @Override
+    public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+        if (!request.method().equals("POST")) {
+            client.send(request, timeout, callback);
+            return;
+        }
+        String key = request.headers().get("idempotency-key");
+        Run run = runs.computeIfAbsent(request.path(), _ -> new Run());
+        long sentAt = clock.getAsLong();
+        // A refusal comes back at once, so a request that is still open has passed.
+        long number = spacing.add(key == null ? Fate.LOOKED_UP : Fate.PASSED, sentAt);
+        client.send(request, timeout, result -> {
+            if (result instanceof HttpResponse response && response.status() == 503) {
+                callback.accept(
+                        isLimiters(response, key, number, run)
+                                ? new HttpResponse(429, response.headers(), response.body())
+                                : result);
+                return;
+            }
+            if (result instanceof HttpResponse response && response.status() == 200) {
+                run.refusals = 0;
+                served(sentAt);
+            } else {
+                spacing.change(number, Fate.UNCLEAR);
+            }
+            callback.accept(result);
+        });
+    }
+
+    @Override
+    public int concurrency() {
+        return client.concurrency();
+    }
+
+    private void served(long sentAt) {
+        if (Math.abs(sentAt - lastServedSentAt) < AT_ONCE_NANOS) {
+            takesTwoAtOnceUntil = sentAt + AT_ONCE_LASTS_NANOS;
+        }
+        lastServedSentAt = sentAt;
+    }
+
+    private boolean isLimiters(HttpResponse refusal, @Nullable String key, long number, Run run) {
+        long now = clock.getAsLong();
+        run.since = run.refusals++ == 0 ? now : run.since;
+        boolean providers = run.isOutage(now) || (key != null && Verdicts.saysNotExecuted(refusal.body(), key));
+        spacing.change(number, providers || key == null ? Fate.UNCLEAR : Fate.REFUSED);
+        if (!providers && now >= Math.max(foundUntil, judgeAt)) {
+            judge(number, now);
+        }
+        return !providers && now < foundUntil;
+    }
+
+    private void judge(long number, long now) {
+        judgeAt = now + JUDGE_EVERY_NANOS;
+        double evidence = spacing.missingPasses(Math.max(foundUntil, now - EVIDENCE_LASTS_NANOS), number);
+        if (evidence >= (now < takesTwoAtOnceUntil ? STRONG_EVIDENCE : WEAK_EVIDENCE)) {
+            findingNanos = now - foundUntil < LONGEST_FINDING_NANOS
+                    ? Math.min(GROWTH_OF_A_FINDING * findingNanos, LONGEST_FINDING_NANOS)
+                    : FIRST_FINDING_NANOS;
+            foundUntil = now + findingNanos;
+        }
+    }
+}
