@@ -13,7 +13,7 @@ most of the rows were dead copies, and none of 2,796 orders settled when payment
 4. An order that waits for the warehouse takes half as much again as one that waits for payment. With room scarce, payment took all of it, and the whole backlog grew.
 
 **Fix.** In a stall a read that would write is dropped and tried again, and gets 503 after 2 s. Room is kept for the largest merge that fits whenever a checkpoint is owed, and the log gives up its old segments if a merge
-needs that. Work that can wait gets an allowance for each pulse, which follows the room that is left. On a short disk a step makes no forward call while a later step of its group has one due.
+needs that. Work that can wait gets an allowance for each pulse, which follows the room that is left. On a short disk a step [is held back](bug-short-disk-bad-orders-hold-up-sound-ones.md) while a later step of its group has a call due.
 
 The same case now keeps over 80 MiB free at each look, and settles its 2,600 orders within 40 s. Four of the reads got 503.
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import larkspur.events.CallRequest;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
@@ -103,7 +104,13 @@ public final class HttpProvider implements Provider {
 
     @Override
     public int[] traitsOf(Subject order, Call call) {
-        return traits.of(order, call);
+        int[] own = traits.of(order, call);
+        // Where one gate serves several regions, one of them may be in trouble by itself.
+        return pinged.size() == 1
+                ? own
+                : IntStream.concat(IntStream.of(own), IntStream.of(Integer.MIN_VALUE + regionOf(order)))
+                        .distinct()
+                        .toArray();
     }
 
     static HttpRequest healthCheck(Call.Operation operation) {
@@ -135,7 +142,7 @@ public final class HttpProvider implements Provider {
             Duration patience,
             Function<HttpResponse, Answer> reader,
             Consumer<Answer> callback) {
-        HttpClient region = regions.get(Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size()));
+        HttpClient region = regions.get(regionOf(order));
         // The request itself is not kept for as long as the provider takes.
         String path = request.path();
         region.send(request, patience, result -> {
@@ -146,6 +153,10 @@ public final class HttpProvider implements Provider {
             };
             callback.accept(answer);
         });
+    }
+
+    private int regionOf(Subject order) {
+        return Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size());
     }
 
     private static Headers traced(Subject order, Headers headers) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.events.CallRequest;
 import larkspur.events.Operation;
@@ -49,6 +52,22 @@ class HttpProviderTest {
 
     private final List<HttpRequest> sent = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
+
+    @Test
+    void theRegionIsATraitOnlyWhereAGateHasSeveral() {
+        List<HttpClient> regions = List.of((_, _, _) -> {}, (_, _, _) -> {});
+        Provider both = new HttpProvider(regions, Duration.ofSeconds(1));
+        Provider one = new HttpProvider(regions, regions.subList(0, 1), Duration.ofSeconds(1));
+
+        Set<Integer> added = new HashSet<>();
+        for (int customer = 0; customer < 20; customer++) {
+            Subject order = new Subject(OrderRef.of("c" + customer, 1).key());
+            order.learn(BASKET.toByteString(), "");
+            assertThat(one.traitsOf(order, AUTHORIZE)).hasSize(3);
+            Arrays.stream(both.traitsOf(order, AUTHORIZE)).skip(3).forEach(added::add);
+        }
+        assertThat(added).hasSize(2);
+    }
 
     @ParameterizedTest
     @CsvSource(

@@ -51,6 +51,11 @@ public interface Caller extends Service {
      */
     Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts);
 
+    /** Whether the subject may be older than a cold start. Keys of its calls may then have been closed in a time that a restore has forgotten. */
+    default boolean predatesColdStart(Transaction tx, Subject subject) {
+        return tx.incarnation() > 1;
+    }
+
     /** A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is. */
     void onAbandoned(Transaction tx, Subject subject, Call call, String error);
 

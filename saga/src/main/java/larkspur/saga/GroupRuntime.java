@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import larkspur.replication.Store;
+import larkspur.saga.calls.Dispatcher;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
 import larkspur.saga.routing.LeaderRouter;
@@ -27,6 +28,13 @@ final class GroupRuntime implements Store.Leader {
         Map<String, Inbox> inboxes = services.stream()
                 .collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));
         services.forEach(service -> service.outbox.connect(inboxes));
+        List<Dispatcher> steps = services.stream()
+                .filter(ServiceRuntime::hasProvider)
+                .map(ServiceRuntime::dispatcher)
+                .toList();
+        for (int index = 0; index < steps.size(); index++) {
+            steps.get(index).precede(steps.subList(index + 1, steps.size()));
+        }
         group.slots().recover(number -> numbered(number).dispatcher()::recover);
         services.forEach(ServiceRuntime::start);
     }
@@ -46,21 +54,10 @@ final class GroupRuntime implements Store.Leader {
                 }
             }
             boolean writing = group.isWriting();
-            putLaterStepsFirst();
             for (ServiceRuntime service : services) {
                 service.seal(writing);
             }
         });
-    }
-
-    /** An order takes most room halfway, so on a short disk a step sends on no more than the later ones can finish. */
-    private void putLaterStepsFirst() {
-        boolean laterWaits = false;
-        for (int index = services.size() - 1; index >= 0; index--) {
-            ServiceRuntime service = services.get(index);
-            service.holdForwardCalls(laterWaits);
-            laterWaits |= group.isShortOfDisk() && service.hasForwardCallsDue();
-        }
     }
 
     @Override

@@ -84,14 +84,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         store.seal();
     }
 
-    boolean hasForwardCallsDue() {
-        return dispatcher != null && dispatcher.hasForwardCallsDue();
-    }
-
-    void holdForwardCalls(boolean held) {
-        if (dispatcher != null) {
-            dispatcher.holdForwardCalls(held);
-        }
+    boolean hasProvider() {
+        return dispatcher != null;
     }
 
     void deposed() {

@@ -3,6 +3,8 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +14,6 @@ import larkspur.simulators.Provider;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sound orders wait for payment to come back, in a shard whose other orders the warehouse refuses. */
 class BadOrdersOnShortDiskTest {
@@ -31,29 +32,32 @@ class BadOrdersOnShortDiskTest {
 
     @Test
     void withRoomBadOrdersHoldUpNoOther() {
-        assertThat(settledSoonAfterPaymentReturns(false)).isEqualTo(SOUND);
+        assertThat(soonAfterPaymentReturns(false, BAD, 0).settled).isEqualTo(SOUND);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Calls that the gate holds back stay due, and so keep earlier steps waiting",
-            withExceptions = AssertionError.class)
     void norDoTheyOnAShortDisk() {
-        assertThat(settledSoonAfterPaymentReturns(true)).isEqualTo(SOUND);
+        assertThat(soonAfterPaymentReturns(true, BAD, 0).settled).isEqualTo(SOUND);
     }
 
-    private long settledSoonAfterPaymentReturns(boolean shortDisk) {
-        long[] settled = new long[1];
+    /** So many fail at the warehouse that one of them is always due. */
+    @Test
+    void ordersLikeTheBadOnesStayAtPaymentAndArePassed() {
+        assertThat(soonAfterPaymentReturns(true, 4 * BAD, BAD)).isEqualTo(new Progress(SOUND, 4 * BAD + SOUND));
+    }
+
+    private record Progress(long settled, long authorized) {}
+
+    /** @param moreBad how many bad orders wait for payment, ahead of the sound ones */
+    private Progress soonAfterPaymentReturns(boolean shortDisk, int bad, int moreBad) {
+        List<Progress> progress = new ArrayList<>();
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), BAD + SOUND), plant, shop -> {
             List<String> customers = shop.world.shoppers.customers();
             shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','match':'BAD-1'}]");
-            for (String customer : customers.subList(0, BAD)) {
-                Exchange.Builder order = shop.world.shoppers.newOrder(customer);
-                order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0).setSku("BAD-1");
-                LargeOrdersTest.placeUntilAnswered(shop.world, order);
-            }
+            placeBad(shop, bad);
             shop.idle(10);
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
+            placeBad(shop, moreBad);
             for (String customer : customers.subList(BAD, BAD + SOUND)) {
                 LargeOrdersTest.placeUntilAnswered(shop.world, shop.world.shoppers.newOrder(customer));
             }
@@ -61,13 +65,22 @@ class BadOrdersOnShortDiskTest {
             diskIsShort.set(shortDisk);
             shop.idle(2);
             shop.world.providers.put(Provider.PAYMENT, "faults", "[]");
-            shop.idle(60);
-            settled[0] = shop.backlog("settled");
+            shop.idle(moreBad == 0 ? 60 : 20);
+            progress.add(new Progress(shop.backlog("settled"), Collections.frequency(shop.executed(), "authorize")));
             diskIsShort.set(false);
             shop.heal();
             shop.idle(120);
             shop.awaitRest();
         });
-        return settled[0];
+        return progress.getFirst();
+    }
+
+    private static void placeBad(Shop shop, int orders) {
+        for (int number = 0; number < orders; number++) {
+            String customer = shop.world.shoppers.customers().get(number % BAD);
+            Exchange.Builder order = shop.world.shoppers.newOrder(customer);
+            order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0).setSku("BAD-1");
+            LargeOrdersTest.placeUntilAnswered(shop.world, order);
+        }
     }
 }

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
@@ -17,18 +20,55 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ClosedKeysTest {
     @Test
     void aProviderThatBlocksEveryKeyIsBackedOffFrom() {
-        assertThat(callsUntilStuck(false)).isLessThan(15);
+        assertThat(callsUntilStuck(shop -> shop.place(1))).isLessThan(15);
+    }
+
+    @Test
+    void alsoAfterARestartOfAllNodes() {
+        assertThat(callsUntilStuck(shop -> {
+                    restart(shop);
+                    return shop.place(1);
+                }))
+                .isLessThan(15);
+    }
+
+    @Test
+    void aNewOrderShowsThatAnOldOnesKeysAreBlockedWithoutCause() {
+        assertThat(callsUntilStuck(shop -> {
+                    List<Exchange> old = waitThroughARestart(shop);
+                    shop.place(1);
+                    shop.heal();
+                    return old;
+                }))
+                .isLessThan(30);
     }
 
     @Test
     @ExpectedToFail(
             value = "a restore may have forgotten the closing of those keys",
             withExceptions = AssertionError.class)
-    void alsoAfterARestartOfAllNodes() {
-        assertThat(callsUntilStuck(true)).isLessThan(15);
+    void anOldOrderAloneIsBackedOffToo() {
+        assertThat(callsUntilStuck(shop -> {
+                    List<Exchange> old = waitThroughARestart(shop);
+                    shop.heal();
+                    return old;
+                }))
+                .isLessThan(15);
     }
 
-    private static int callsUntilStuck(boolean restarted) {
+    private static List<Exchange> waitThroughARestart(Shop shop) {
+        shop.fail("refuse lookup");
+        List<Exchange> old = shop.place(1);
+        restart(shop);
+        return old;
+    }
+
+    private static void restart(Shop shop) {
+        shop.world.fleet.restartAll();
+        shop.awaitNodes();
+    }
+
+    private static int callsUntilStuck(Function<Shop, List<Exchange>> placing) {
         AtomicInteger calls = new AtomicInteger();
         Plant blocking = new Plant() {
             @Override
@@ -44,13 +84,9 @@ class ClosedKeysTest {
                 };
             }
         };
-        Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 2), blocking));
+        Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 3), blocking));
         shop.awaitNodes();
-        if (restarted) {
-            shop.world.fleet.restartAll();
-            shop.awaitNodes();
-        }
-        SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        SeenOrder order = placing.apply(shop).getFirst().getOrders(0);
         shop.idle(60);
 
         assertThat(shop.read(order).getStatus()).isEqualTo("stuck");

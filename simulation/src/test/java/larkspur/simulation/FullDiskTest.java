@@ -18,6 +18,8 @@ import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backlog of large orders on disks that have less room than finishing it writes, with the real engine's files and merges. */
 class FullDiskTest {
@@ -40,13 +42,19 @@ class FullDiskTest {
     };
 
     private static void withBacklog(Consumer<Shop> script) {
+        withBacklog(_ -> {}, script);
+    }
+
+    private static void withBacklog(Consumer<Exchange.Builder> change, Consumer<Shop> script) {
         Plan plan = Plan.scripted(
                 List.of("", "", ""), 6, 10_000, Duration.ofMinutes(15), Duration.ofSeconds(10), LIMITS, ORDERS);
         Random random = new Random(1);
         Shop.run(plan, REAL_ENGINE, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
             for (String customer : shop.world.shoppers.customers()) {
-                LargeOrdersTest.placeUntilAnswered(shop.world, large(shop.world.shoppers.newOrder(customer), random));
+                Exchange.Builder order = large(shop.world.shoppers.newOrder(customer), random);
+                change.accept(order);
+                LargeOrdersTest.placeUntilAnswered(shop.world, order);
                 shop.world.simulation.runFor(Duration.ofMillis(50));
             }
             shop.idle(65);
@@ -97,6 +105,24 @@ class FullDiskTest {
             }
             shop.idle(10);
             shop.heal();
+        });
+    }
+
+    /** Where they share no item, only an allowance of bytes keeps them from piling up there. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void alsoIfTheWarehouseFirstRefusesThoseOrders(boolean alike) {
+        Consumer<Exchange.Builder> spoil = order -> {
+            var line = order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0);
+            line.setSku("BAD-" + (alike ? "1" : order.getCustomer()));
+        };
+        withBacklog(spoil, shop -> {
+            NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 4));
+            shop.heal();
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','match':'BAD-'}]");
+            shop.idle(60);
+            shop.heal();
+            shop.idle(60);
         });
     }
 

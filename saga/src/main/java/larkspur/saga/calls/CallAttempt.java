@@ -58,6 +58,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private long preparedMillis;
     private Stage stage = Stage.COMMITTING;
 
+    /** Whether the call was blocked through no fault of the provider's, as far as anyone can tell. */
+    private boolean closedBefore;
+
     /** It must be run once the task's slot has committed. */
     CallAttempt(
             ServiceStore store, Outlet outlet, Dispatcher dispatcher, Task task, Gate.Permit permit, LookUp lookUp) {
@@ -70,7 +73,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         this.startMillis = store.elapsedMillis();
         this.preparedMillis = startMillis;
         this.bytes = task.bytes();
-        store.share().addBytesInFlight(bytes);
+        dispatcher.addBytesInFlight(task.call, bytes);
     }
 
     static Result resultOf(Answer answer) {
@@ -217,8 +220,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.handover().answered(task.place.number(), answer);
         count(answer);
-        if (answer instanceof Provider.Blocked(boolean late) && late) {
-            task.forgottenKeys = 0;
+        if (answer instanceof Provider.Blocked(boolean late)) {
+            task.forgottenKeys = late ? 0 : task.forgottenKeys;
+            closedBefore = !lookedUp && mayHaveBeenClosed();
         }
         Result result = answer instanceof Provider.Blocked && !lookedUp && shouldHaveExecuted()
                 ? Result.FAILED
@@ -230,24 +234,33 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private boolean shouldHaveExecuted() {
-        return !dispatcher.hasExpired(task) && !mayHaveBeenClosed();
+        return !dispatcher.hasExpired(task) && !closedBefore;
     }
 
-    /** By a history that a restore has forgotten. With no deadline there is no other cause, so any call of such a store may be. */
+    /** By a history that a restore has forgotten. A subject that has no such history shows whether the provider blocks without cause. */
     private boolean mayHaveBeenClosed() {
-        return task.forgottenKeys > 0
-                || (task.call.deadline() == 0
-                        && store.header().incarnation() > 1
-                        && task.call.key().tries() <= MOST_FORGOTTEN_KEYS);
+        if (task.call.deadline() != 0 || !store.isCurrent()) {
+            return task.forgottenKeys > 0;
+        }
+        Lanes lanes = dispatcher.lanesOf(task.call);
+        boolean old = task.forgottenKeys > 0
+                || store.attemptPiece(tx -> outlet.caller().predatesColdStart(tx, task.subject))
+                        .orElse(true);
+        lanes.blocksWithoutCause |= !old;
+        // With no deadline there is no other cause, so a call that was not itself reconciled gets the benefit too.
+        return !lanes.blocksWithoutCause
+                && (task.forgottenKeys > 0 || task.call.key().tries() <= MOST_FORGOTTEN_KEYS);
     }
 
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
         switch (answer) {
-            case Provider.Decided(Verdict verdict) -> decide(verdict, lookedUp);
+            case Provider.Decided(Verdict verdict) -> {
+                dispatcher.lanesOf(task.call).blocksWithoutCause = false;
+                decide(verdict, lookedUp);
+            }
             case Provider.Invalid(String error, boolean _) ->
                 conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
             case Provider.Blocked _ -> {
-                boolean closedBefore = mayHaveBeenClosed();
                 task.call = task.call.withNextKey();
                 if (lookedUp) {
                     dispatcher.putBack(task);
@@ -377,6 +390,6 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         stage = Stage.FINISHED;
         permit.finish(result);
         lookUp.cancel();
-        store.share().addBytesInFlight(-bytes);
+        dispatcher.addBytesInFlight(task.call, -bytes);
     }
 }

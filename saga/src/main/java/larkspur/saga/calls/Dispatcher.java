@@ -51,10 +51,11 @@ public final class Dispatcher {
     private final List<Lanes> operations = new ArrayList<>();
 
     private final Lanes forward;
+    private final LaterSteps laterSteps;
     private final List<Task> arrivals = new ArrayList<>();
     private final long beganMillis;
     private boolean polling;
-    private boolean forwardHeld;
+    private long forwardBytesInFlight;
     private boolean failingElsewhere;
 
     public Dispatcher(
@@ -72,6 +73,7 @@ public final class Dispatcher {
         this.handover = new VerdictHandover(store.world().loop(), router, store.id());
         this.outage = new OutageTimer(store, outlet);
         this.catchUp = new CatchUp(store.world().loop().nanoTime());
+        this.laterSteps = new LaterSteps(store);
         caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, operation)));
         this.forward = new Lanes(store, outlet, caller.forwardOperation());
         operations.add(forward);
@@ -108,16 +110,15 @@ public final class Dispatcher {
         }
     }
 
-    public boolean hasForwardCallsDue() {
-        return forward.anyDue();
-    }
-
-    public void holdForwardCalls(boolean held) {
-        forwardHeld = held;
+    /** Names the steps of its group that an order reaches after this one. */
+    public void precede(List<Dispatcher> later) {
+        laterSteps.set(later);
     }
 
     public void seal() {
+        laterSteps.look();
         for (Lanes lanes : operations) {
+            startHeld(lanes);
             for (Lanes.Pair pair : lanes.pairs) {
                 startWaiting(lanes, pair);
             }
@@ -134,7 +135,8 @@ public final class Dispatcher {
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
-        if (forward.isEmpty()) {
+        // Calls that are held back can't be the probes either.
+        if (forward.isEmpty() || laterSteps.areWaiting()) {
             outage.ping();
         }
         pollWhileWaiting();
@@ -157,6 +159,30 @@ public final class Dispatcher {
             }
         }
         handover.begin(awaited);
+    }
+
+    boolean hasForwardCallsDue() {
+        return forward.anyDue();
+    }
+
+    /** By how much its forward calls, whether they wait or are in flight, have grown in this term. */
+    long forwardGrowthBytes() {
+        return forwardBytesInFlight
+                + forward.queues.stream().mapToLong(TaskQueue::growthBytes).sum()
+                + arrivals.stream()
+                        .filter(task -> isForward(task.call))
+                        .mapToLong(Task::bytes)
+                        .sum();
+    }
+
+    /** Whether the gate would suspect this step's call for the subject of an earlier step's task. */
+    boolean wouldSuspect(Task earlier) {
+        return forward.circuit.suspects(() -> outlet.provider().traitsOf(earlier.subject, earlier.call));
+    }
+
+    void addBytesInFlight(Call call, int bytes) {
+        store.share().addBytesInFlight(bytes);
+        forwardBytesInFlight += isForward(call) ? bytes : 0;
     }
 
     VerdictHandover handover() {
@@ -333,9 +359,7 @@ public final class Dispatcher {
         boolean mainOpen = true;
         boolean asideOpen = true;
         int setAside = 0;
-        while ((pair.main().isDue() || pair.aside().isDue())
-                && catchUp.allows()
-                && store.backpressure().hasRoom()) {
+        while ((pair.main().isDue() || pair.aside().isDue()) && mayCatchUp()) {
             boolean newest = pair.main().lane().isFirstAttempt() && lanes.circuit.wantsNewest();
             Task main = mainOpen ? next(pair.main(), newest) : null;
             Task aside = asideOpen ? next(pair.aside(), newest) : null;
@@ -346,24 +370,51 @@ public final class Dispatcher {
                 return;
             }
             boolean fromMain = task.equals(main);
-            Permits permits = tryAcquire(lanes, task);
-            if (permits != null) {
-                (fromMain ? pair.main() : pair.aside()).remove(task);
-                catchUp.started(weightOf(task));
-                start(task, permits);
+            TaskQueue from = fromMain ? pair.main() : pair.aside();
+            if (startFrom(from, lanes, task)) {
+                continue;
+            }
+            if (isForward(task.call) && laterSteps.suspect(task) && setAside++ < SET_ASIDE_AT_A_TIME) {
+                task.retryLane = null;
+                move(task, from, lanes.held);
             } else if (!lanes.suspects(task)) {
                 return;
             } else if (!fromMain) {
                 asideOpen = false;
             } else if (setAside++ < SET_ASIDE_AT_A_TIME && !lanes.circuit.isDown()) {
                 // In an outage this would only rewrite the backlog.
-                pair.main().remove(task);
-                task.subject = store.slots().current(task.subject);
-                pair.aside().add(task);
+                move(task, from, pair.aside());
             } else {
                 mainOpen = false;
             }
         }
+    }
+
+    private void startHeld(Lanes lanes) {
+        Task task = next(lanes.held, false);
+        while (task != null && mayCatchUp() && startFrom(lanes.held, lanes, task)) {
+            task = next(lanes.held, false);
+        }
+    }
+
+    private boolean mayCatchUp() {
+        return catchUp.allows() && store.backpressure().hasRoom();
+    }
+
+    private boolean startFrom(TaskQueue queue, Lanes lanes, Task task) {
+        Permits permits = tryAcquire(lanes, task);
+        if (permits != null) {
+            queue.remove(task);
+            catchUp.started(weightOf(task));
+            start(task, permits);
+        }
+        return permits != null;
+    }
+
+    private void move(Task task, TaskQueue from, TaskQueue to) {
+        from.remove(task);
+        task.subject = store.slots().current(task.subject);
+        to.add(task);
     }
 
     private static @Nullable Task next(TaskQueue queue, boolean newest) {
@@ -468,7 +519,7 @@ public final class Dispatcher {
         return call.operation().equals(forward.operation);
     }
 
-    private Lanes lanesOf(Call call) {
+    Lanes lanesOf(Call call) {
         for (int index = 0; index < operations.size(); index++) {
             if (operations.get(index).operation.equals(call.operation())) {
                 return operations.get(index);
@@ -481,7 +532,8 @@ public final class Dispatcher {
     private @Nullable Permits tryAcquire(Lanes lanes, Task task) {
         Call call = task.call;
         Lane lane = lanes.laneOf(task);
-        if (!store.share().hasRoomForCall(isForward(call)) || (forwardHeld && isForward(call))) {
+        if (!store.share().hasRoomForCall(isForward(call))
+                || (isForward(call) && !laterSteps.admit(task, forwardBytesInFlight))) {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.

@@ -3,6 +3,7 @@ package larkspur.saga.calls;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.rules.Call;
+import larkspur.saga.calls.TaskQueue.Kind;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Lane;
 import larkspur.saga.transactions.ServiceStore;
@@ -18,7 +19,13 @@ final class Lanes {
     /** In order of priority. */
     final List<Pair> pairs;
 
+    /** Calls of any lane that {@link LaterSteps} has held back. They go on as first attempts. */
+    final TaskQueue held;
+
     final List<TaskQueue> queues;
+
+    /** Since its last verdict, the operation has blocked a key that can't have been closed. */
+    boolean blocksWithoutCause;
 
     private final Provider provider;
     private final boolean forward;
@@ -33,11 +40,12 @@ final class Lanes {
                         ? Stream.of(Lane.SECOND, Lane.RETRY, Lane.FIRST, Lane.REPLAY)
                         : Stream.of(Lane.SECOND, Lane.RETRY, Lane.URGENT))
                 .map(lane -> new Pair(
-                        new TaskQueue(store, format, operation, lane, false),
-                        new TaskQueue(store, format, operation, lane, true)))
+                        new TaskQueue(store, format, operation, lane, Kind.MAIN),
+                        new TaskQueue(store, format, operation, lane, Kind.ASIDE)))
                 .toList();
-        this.queues =
-                pairs.stream().flatMap(pair -> Stream.of(pair.main, pair.aside)).toList();
+        this.held = new TaskQueue(store, format, operation, Lane.FIRST, Kind.HELD);
+        this.queues = Stream.concat(pairs.stream().flatMap(pair -> Stream.of(pair.main, pair.aside)), Stream.of(held))
+                .toList();
     }
 
     TaskQueue queueOf(Task task) {

@@ -30,6 +30,19 @@ final class TaskQueue {
 
     private static final int READS_AT_A_TIME = 256;
 
+    /** Which of a lane's queues it is. */
+    enum Kind {
+        MAIN(""),
+        ASIDE("/a"),
+        HELD("/h");
+
+        private final String infix;
+
+        Kind(String infix) {
+            this.infix = infix;
+        }
+    }
+
     /** The size is kept, since a subject may learn its body later. */
     private record Waiting(Task task, int bytes) {}
 
@@ -40,18 +53,18 @@ final class TaskQueue {
     private final ByteString prefix;
     private final NavigableMap<Place, Waiting> head = new TreeMap<>();
     private int headBytes;
+    private long growthBytes;
 
     /** Tasks from here on are only in the store. Null if there are none. */
     private @Nullable Place unread = new Place(0, 0);
 
-    /** @param aside whether it is the lane's queue for calls that the gate suspects */
-    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane, boolean aside) {
+    TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane, Kind kind) {
         this.store = store;
         this.format = format;
         this.operation = operation;
         this.lane = lane;
         this.prefix = ByteString.copyFromUtf8(operation.word()
-                + (aside ? "/a" : "")
+                + kind.infix
                 + switch (lane) {
                     case URGENT, FIRST -> "/f";
                     case SECOND -> "/s";
@@ -64,7 +77,13 @@ final class TaskQueue {
         return lane;
     }
 
+    /** By how much it has grown in this term. */
+    long growthBytes() {
+        return growthBytes;
+    }
+
     void add(Task task) {
+        growthBytes += task.bytes();
         // With its subject in its key, a row that can't be read still names its order.
         task.rowKey = keyOf(task.place).concat(task.subject.key());
         TASKS.insert(store.rows(), task.rowKey, task.toRow());
@@ -78,6 +97,7 @@ final class TaskQueue {
     }
 
     void remove(Task task) {
+        growthBytes -= task.bytes();
         TASKS.delete(store.rows(), task.rowKey);
         forget(task.place);
     }

@@ -44,7 +44,12 @@ public final class Backpressure {
 
     /** Whether the disks have no room just now for writes that can wait. */
     public boolean isStalled() {
-        return store.roomBytes() <= unsealedBytes.getAsLong();
+        return roomBytes() <= 0;
+    }
+
+    /** How much such writes may still take before the disks are next looked at. */
+    public long roomBytes() {
+        return store.roomBytes() - unsealedBytes.getAsLong();
     }
 
     /** Whether work that must be done in any case, or that frees room on the disks, may be done now. */

@@ -51,10 +51,6 @@ public final class GroupStore {
         return store.uncommittedBytes() + slots.unsealedBytes() > 0;
     }
 
-    public boolean isShortOfDisk() {
-        return store.isShortOfDisk();
-    }
-
     public void depose() {
         current = false;
     }

@@ -137,6 +137,11 @@ public final class ServiceStore {
         }
     }
 
+    /** See {@link larkspur.replication.Store#isShortOfDisk}. */
+    public boolean isShortOfDisk() {
+        return group.store().isShortOfDisk();
+    }
+
     public boolean isCurrent() {
         return group.isCurrent();
     }

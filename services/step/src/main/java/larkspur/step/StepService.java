@@ -161,6 +161,12 @@ public final class StepService implements Caller {
     }
 
     @Override
+    public boolean predatesColdStart(Transaction tx, Subject subject) {
+        OpenStep step = stepOf(new OrderWork(tx, subject, 0, false)).state();
+        return step.behind || step.hold.warehouseUnchecked();
+    }
+
+    @Override
     public void onAbandoned(Transaction tx, Subject subject, Call call, String error) {
         stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error);
     }
