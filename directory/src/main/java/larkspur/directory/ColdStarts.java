@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.GroupId;
@@ -58,17 +60,29 @@ final class ColdStarts {
      * left alone: they have all gone back, and no other history of the group is left.
      */
     boolean contradict(News news) {
-        return news.getBerthsList().stream().anyMatch(this::contradict);
+        return news.getBerthsList().stream().anyMatch(this::contradict)
+                || contradict(Directory.GROUP, directorysStarts(news));
+    }
+
+    /** Those of the eras that are new. An entry says nothing of another log, so the list ends where the log may have begun anew. */
+    private Stream<LogPosition> directorysStarts(News news) {
+        Era own = atlas.history().era();
+        return news.getErasList().stream()
+                .filter(era -> era.getStart() >= own.getStart())
+                .takeWhile(Era::hasFirstEntry)
+                .filter(era -> !era.equals(own))
+                .map(Era::getFirstEntry);
     }
 
     private boolean contradict(Berth berth) {
         GroupId group = Berths.idOf(berth);
         List<LogPosition> known = atlas.berth(group).getColdStartsList();
+        return contradict(group, berth.getColdStartsList().stream().filter(start -> !known.contains(start)));
+    }
+
+    private boolean contradict(GroupId group, Stream<LogPosition> starts) {
         LogPosition own = stores.committed(group);
-        return berth.getColdStartsList().stream()
-                        .anyMatch(start -> own.getTerm() < start.getTerm()
-                                && own.getIndex() >= start.getIndex()
-                                && !known.contains(start))
+        return starts.anyMatch(start -> own.getTerm() < start.getTerm() && own.getIndex() >= start.getIndex())
                 && stores.status().stream().noneMatch(replica -> replica.id().equals(group) && replica.ready());
     }
 

@@ -255,7 +255,7 @@ public final class Directory {
                 Directory.this.brief(node, since);
             }
         };
-        keeper = new Keeper(atlas, store, self, audience);
+        keeper = new Keeper(atlas, store, stores.committed(GROUP), self, audience);
         return keeper;
     }
 
@@ -299,13 +299,17 @@ public final class Directory {
             if (atlas.history().relationOf(message.getAbandoned()) == History.Relation.REACHED) {
                 abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
             }
-        } else if (!refuses(from, stamp)
-                && takeNews(
-                        from,
-                        stamp,
-                        message.hasVerdict()
-                                ? message.getVerdict().getNews()
-                                : message.getBriefing().getNews())) {
+        } else if (refuses(from, stamp)) {
+            if (message.hasHeartbeat()) {
+                // A stamp may not show the other node that the two have parted. The eras do.
+                brief(from, 0);
+            }
+        } else if (takeNews(
+                from,
+                stamp,
+                message.hasVerdict()
+                        ? message.getVerdict().getNews()
+                        : message.getBriefing().getNews())) {
             vetting.confirmBy(stamp);
             inquiry.hear(from, stamp);
             act(from, stamp.getVersion(), message);
@@ -324,13 +328,13 @@ public final class Directory {
         return admitted;
     }
 
-    /** Of two nodes whose maps are apart one stops, as soon as either is confirmed. */
+    /** Of two nodes whose maps are apart one stops, as soon as either is confirmed, or one is outvoted. */
     private boolean refuses(int from, Stamp stamp) {
         if (atlas.history().relationOf(stamp) != History.Relation.APART) {
             return false;
         }
         vetting.noteApart(from, stamp);
-        if (vetting.prevails(stamp, vetting.stamp(), from)) {
+        if (vetting.prevails(stamp, vetting.stamp(), from) || vetting.isOutvoted(from, stamp)) {
             abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
         } else if (vetting.prevails(vetting.stamp(), stamp, from)) {
             dismiss(from, stamp);
@@ -349,8 +353,13 @@ public final class Directory {
     private boolean takeNews(int from, Stamp stamp, News news) {
         if (news.getVersion() > atlas.version()) {
             // A leader that has just begun an era has its own later map on the way.
-            if (leading() != null
-                    || (news.getErasCount() > 0 && History.of(news).isApartFrom(atlas.history()))) {
+            if (leading() != null) {
+                return false;
+            }
+            if (news.getErasCount() > 0 && History.of(news).isApartFrom(atlas.history())) {
+                if (vetting.isOutvoted(from, stamp)) {
+                    abandoned.accept(atlas.history().conflictWith(stamp.getCluster()));
+                }
                 return false;
             }
             if (!vetting.mayFollow(from, stamp, news)) {

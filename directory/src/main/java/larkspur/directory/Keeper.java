@@ -17,6 +17,7 @@ import larkspur.platform.Loop;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
 import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,8 +64,11 @@ final class Keeper implements Store.Leader {
     private boolean current = true;
     private boolean hasSealed;
 
-    /** @param own this node's map */
-    Keeper(Atlas own, Store store, Resident self, Audience audience) {
+    /**
+     * @param own this node's map
+     * @param firstEntry of this term
+     */
+    Keeper(Atlas own, Store store, LogPosition firstEntry, Resident self, Audience audience) {
         this.loop = self.loop();
         this.store = store;
         this.ledger = new Ledger(own.founding(), store);
@@ -73,7 +77,7 @@ final class Keeper implements Store.Leader {
         this.repairAfter = self.repairAfter();
         boolean rowsAreBehind = atlas.history().eras().isEmpty() || own.version() > atlas.version();
         if ((store.isColdStart() || rowsAreBehind) && !atlas.history().isApartFrom(own.history())) {
-            ledger.beginEra(own, self.random());
+            ledger.beginEra(own, firstEntry, self.random());
         }
         // Makes this tick seal.
         store.whenCommitted(() -> {});

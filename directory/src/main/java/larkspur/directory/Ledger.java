@@ -17,6 +17,7 @@ import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
 
 /** The map as rows of the directory's store, and its leader's view of it. All changes of one entry are one version. */
 final class Ledger {
@@ -45,21 +46,23 @@ final class Ledger {
     /**
      * Begins an era. It goes on from this node's map if that is later than the rows, as when the directory's own disks were lost
      * or restored while other nodes kept theirs.
+     *
+     * @param firstEntry of this term
      */
-    void beginEra(Atlas own, RandomGenerator random) {
+    void beginEra(Atlas own, LogPosition firstEntry, RandomGenerator random) {
+        Era.Builder era = Era.newBuilder();
         News missed = own.since(sealed);
         if (atlas.apply(missed)) {
             missed.getSeatsList().forEach(this::write);
             missed.getBerthsList().forEach(this::write);
             sealed = atlas.version();
+        } else {
+            era.setFirstEntry(firstEntry);
         }
         atlas.identify(own.history().cluster());
         atlas.identify(ClusterId.drawForUpgraded(random));
         List<Era> eras = new ArrayList<>(atlas.history().eras());
-        eras.add(Era.newBuilder()
-                .setId(random.nextLong())
-                .setStart(nextVersion())
-                .build());
+        eras.add(era.setId(random.nextLong()).setStart(nextVersion()).build());
         atlas.putEras(eras);
         store.put(
                 key(HISTORY, ""),

@@ -3,11 +3,13 @@ package larkspur.directory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Stamp;
 import larkspur.platform.Loop;
@@ -32,6 +34,8 @@ final class Vetting {
 
     private static final int RECENT_HEARTBEATS = 5;
 
+    private record Dissent(Era era, long atNanos) {}
+
     private final Loop loop;
     private final Atlas atlas;
     private final Stores stores;
@@ -40,6 +44,7 @@ final class Vetting {
     private final Map<Integer, Long> contradictedSinceNanos = new HashMap<>();
     private final Set<Integer> refused = new HashSet<>();
     private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
+    private final Map<Integer, Dissent> dissents = new HashMap<>();
     private @Nullable Long confirmedNanos;
     private @Nullable Long leaderHeardNanos;
 
@@ -108,6 +113,26 @@ final class Vetting {
                         || ((apartNanos > recently().toNanos()
                                         || one.getConfirmedMillis() < recently().toMillis())
                                 && (!other.getLed() || one.getConfirmedMillis() > other.getConfirmedMillis())));
+    }
+
+    /**
+     * Takes the stamp of a node whose map is apart from this one's. Neither history can be confirmed while its directory's replicas
+     * wait for each other at their gates. So a replica gives up if most of its group goes on showing it one other history.
+     */
+    boolean isOutvoted(int node, Stamp other) {
+        long now = loop.nanoTime();
+        dissents.put(node, new Dissent(other.getEra(), now));
+        List<Integer> voters = atlas.berth(Directory.GROUP).getRecorded().getVotersList();
+        long against = voters.stream()
+                .flatMap(voter -> Stream.ofNullable(dissents.get(voter)))
+                .filter(dissent -> dissent.era.equals(other.getEra())
+                        && now - dissent.atNanos < recently().toNanos())
+                .count();
+        // A confirmed node knows better, and is given the time to speak.
+        return !isConfirmed()
+                && now - startedNanos > PROOF.toNanos()
+                && voters.contains(self)
+                && 2 * against > voters.size();
     }
 
     void noteApart(int node, Stamp other) {

@@ -275,6 +275,82 @@ class IdentityTest {
         assertThat(town.stopped).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneThatDiffersOnlyByElectionsOfTheDirectory(boolean startsWithTheOthers) {
+        Town town = new Town(1, 3);
+        town.idle = true;
+        town.run(10);
+        Map<Integer, SimulatedDisk> monday = town.backUp(0, 1, 2);
+        for (int election = 0; election < 2; election++) {
+            town.directoryIsCut = true;
+            town.run(5);
+            town.directoryIsCut = false;
+            town.run(5);
+        }
+        SimulatedDisk tuesday = town.cluster.disk(2).backUp();
+        town.restore(monday);
+        town.idle = false;
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+
+        assertRefusedAsNodeTwo(town, tuesday, startsWithTheOthers ? FOUNDERS : List.of(2));
+        town.cluster.disk(2).restore(monday.get(2));
+        town.cluster.start(2);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    /** Each side has begun an era of its own, and no directory can work without the third node. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void andOneThatStartsTogetherWithTheOthersAfterAPowerCut(int cutsSinceTheRestore) {
+        Town town = new Town(1, 3);
+        town.run(10);
+        Map<Integer, SimulatedDisk> earlier = town.backUp(0, 1, 2);
+        cutPower(town);
+        SimulatedDisk tuesday = town.cluster.disk(2).backUp();
+        town.restore(earlier);
+        for (int cut = 0; cut <= cutsSinceTheRestore; cut++) {
+            cutPower(town);
+        }
+
+        assertRefusedAsNodeTwo(town, tuesday, FOUNDERS);
+        town.cluster.disk(2).restore(earlier.get(2));
+        town.cluster.start(2);
+        town.awaitSettledOn(0, 1, 2);
+    }
+
+    /** By their own map they are most of the directory, and by node 2's they are none of it. */
+    @Test
+    void twoFoundersOnAnotherClustersFoldersOutvoteNoNodeThatHasOtherPeers() {
+        Town town = new Town(1, 3);
+        List.of(3, 4).forEach(node -> town.join(0, node));
+        List.of(0, 1).forEach(node -> DirectoryTest.drain(town, 2, node));
+        town.awaitSettledOn(2, 3, 4);
+        town.run(15);
+        town.restore(new Town(2, 3).backUp(0, 1));
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(30);
+        List.of(3, 4).forEach(town.cluster::start);
+        town.run(30);
+        assertThat(town.stopped).containsOnlyKeys(0, 1);
+    }
+
+    private static void cutPower(Town town) {
+        FOUNDERS.forEach(town.cluster::kill);
+        FOUNDERS.forEach(town.cluster::start);
+        town.awaitSettledOn(0, 1, 2);
+        town.run(5);
+    }
+
+    private static void assertRefusedAsNodeTwo(Town town, SimulatedDisk folder, List<Integer> restarted) {
+        restarted.forEach(town.cluster::kill);
+        town.cluster.disk(2).restore(folder);
+        restarted.forEach(town.cluster::start);
+        town.run(30);
+        assertThat(town.stopped).containsOnlyKeys(2);
+    }
+
     @Test
     void theIdOutlastsDamageToItsFile() {
         Town town = new Town(1, 1);

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.News;
 import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
 import org.junit.jupiter.api.Test;
 
 class KeeperTest {
@@ -37,7 +38,7 @@ class KeeperTest {
                 town.cluster.disk(0),
                 () -> false,
                 Duration.ofMinutes(1));
-        Keeper keeper = new Keeper(own, empty, self, new Keeper.Audience() {
+        Keeper keeper = new Keeper(own, empty, LogPosition.getDefaultInstance(), self, new Keeper.Audience() {
             @Override
             public void confirm(News map) {
                 own.apply(map);

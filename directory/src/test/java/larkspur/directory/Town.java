@@ -53,6 +53,11 @@ final class Town {
     /** These nodes start at other addresses than they joined with. */
     final Set<Integer> moved = new HashSet<>();
 
+    /** The groups commit nothing meanwhile. */
+    boolean idle;
+    /** The directory's replicas don't hear each other meanwhile. */
+    boolean directoryIsCut;
+
     private final Set<List<Integer>> dialled = new HashSet<>();
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
@@ -109,6 +114,9 @@ final class Town {
     }
 
     private @Nullable Envelope pass(int from, int to, Envelope envelope) {
+        if (directoryIsCut && envelope.getStore().equals(Directory.GROUP.toString())) {
+            return null;
+        }
         if (envelope.hasRaft() && neverCaughtUp.contains(from)) {
             return envelope.toBuilder()
                     .setRaft(envelope.getRaft().toBuilder().setCanLead(false))
@@ -243,7 +251,9 @@ final class Town {
         }
 
         private void count() {
-            if (!deposed) {
+            if (!deposed && idle) {
+                process.loop().schedule(Duration.ofMillis(40), this::count);
+            } else if (!deposed) {
                 ByteString stored = store.get(COUNT);
                 long next = 1 + (stored == null ? 0 : Long.parseLong(stored.toStringUtf8()));
                 long before = committed.getOrDefault(group, 0L);
