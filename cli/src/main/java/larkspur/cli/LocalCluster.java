@@ -165,17 +165,40 @@ final class LocalCluster {
         }
     }
 
+    /**
+     * Admits a node of which the cluster needs nothing. If its folder is refused, as one is that a restore left out, it comes on a
+     * new one.
+     */
+    void admitOnAnyFolder(int id, PrintWriter out) throws IOException, InterruptedException {
+        try (var startup = new Startup(List.of())) {
+            try {
+                admit(id, startup);
+            } catch (Failure failure) {
+                if (!startup.hasRefusedItsFolder(node(id))) {
+                    throw failure;
+                }
+                out.printf("Node %d starts on a new folder, since its old one is not of this cluster's history.%n", id);
+                setFolderAside(id, out);
+                admit(id, startup);
+            }
+        }
+    }
+
     /** Adds a node to cluster.json, and returns once it runs and the cluster knows of it. */
     void admit(int id) throws IOException, InterruptedException {
-        Member node = node(id);
         try (var startup = new Startup(List.of())) {
-            if (node.process().isEmpty()) {
-                node.requireFreePorts();
-                startup.start(node);
-            }
-            require(() -> silence(id), startup);
-            startup.keep();
+            admit(id, startup);
         }
+    }
+
+    private void admit(int id, Startup startup) throws IOException, InterruptedException {
+        Member node = node(id);
+        if (node.process().isEmpty()) {
+            node.requireFreePorts();
+            startup.start(node);
+        }
+        require(() -> silence(id), startup);
+        startup.keep();
         plan = plan.with(id);
         save();
     }
@@ -249,16 +272,19 @@ final class LocalCluster {
     private void setStrangersAside(Startup startup, PrintWriter out) throws IOException {
         for (int id : plan.members()) {
             if (id >= plan.founders() && !isStarted(id, startup)) {
-                Path folder = node(id).dataDir();
                 out.printf("Node %d is left out, since the cluster's data is from before it joined.%n", id);
-                if (Files.exists(folder)) {
-                    Path aside =
-                            Files.createTempDirectory(folder.getParent(), "left-out-" + folder.getFileName() + "-");
-                    Files.move(folder, aside, StandardCopyOption.REPLACE_EXISTING);
-                    out.printf("Its folder is now %s. Delete that once you have no use for it.%n", aside);
-                }
+                setFolderAside(id, out);
                 plan = plan.without(id);
             }
+        }
+    }
+
+    private void setFolderAside(int id, PrintWriter out) throws IOException {
+        Path folder = node(id).dataDir();
+        if (Files.exists(folder)) {
+            Path aside = Files.createTempDirectory(folder.getParent(), "left-out-" + folder.getFileName() + "-");
+            Files.move(folder, aside, StandardCopyOption.REPLACE_EXISTING);
+            out.printf("Its folder is now %s. Delete that once you have no use for it.%n", aside);
         }
     }
 

@@ -67,7 +67,11 @@ record Resizing(LocalCluster cluster, PrintWriter out) {
     /** One at a time, so that each gets the number that its ports and folder are named by. */
     private void grow(List<Integer> arriving, Roll before) throws IOException, InterruptedException {
         for (int id : arriving) {
-            cluster.admit(id);
+            if (before.holds(id) == 0) {
+                cluster.admitOnAnyFolder(id, out);
+            } else {
+                cluster.admit(id);
+            }
             if (id < before.size()) {
                 Roll.act(cluster.api(), id, "resume");
             }

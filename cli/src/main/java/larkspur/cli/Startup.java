@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import larkspur.node.WrongFolder;
 
 /** The processes that one {@code up} starts. Unless it keeps them, they are stopped again. */
 final class Startup implements AutoCloseable {
@@ -39,6 +40,11 @@ final class Startup implements AutoCloseable {
 
     boolean hasExited() {
         return started.values().stream().anyMatch(each -> !each.process().isAlive());
+    }
+
+    boolean hasRefusedItsFolder(Member member) {
+        Started found = started.get(member);
+        return found != null && !found.process().isAlive() && found.process().exitValue() == WrongFolder.EXIT_CODE;
     }
 
     /** It is no longer expected to run. */

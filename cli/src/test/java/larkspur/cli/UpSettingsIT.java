@@ -65,6 +65,25 @@ class UpSettingsIT {
     }
 
     @Test
+    void aRestoredClusterGrowsPastTheFolderOfANodeThatCameAndWentAfterTheBackup(@TempDir Path backup) throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
+            Path data = dir.resolve("data");
+            cluster.run("down").succeeded();
+            Run.of(new ProcessBuilder("cp", "-a", data.toString(), backup.toString()), "")
+                    .succeeded();
+            cluster.run("up", "--nodes=4").succeeded();
+            cluster.run("up", "--nodes=3").succeeded();
+            cluster.run("down").succeeded();
+            Files.move(data.resolve("node-3"), backup.resolve("data/node-3"));
+            Disks.delete(data);
+            Files.move(backup.resolve("data"), data);
+
+            assertThat(cluster.run("up", "--nodes=4").succeeded().out()).contains("left-out-node-3");
+            cluster.awaitReady(3);
+        }
+    }
+
+    @Test
     void aNodeThatHoldsReplicasIsStartedThoughClusterJsonLacksIt(@TempDir Path backup) throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
             String ofThree = Files.readString(ClusterFile.in(dir));
