@@ -39,7 +39,7 @@ From 10 s after the disk turned slow, the slowest order took 78 ms. The node had
 A new thread shifted the simulation's random numbers, and a failover between slow nodes then took 2.04 s against a limit of 2. The code before had the same tail, in 2 of 400 seeds: the shortest election
 was over before its votes could be back. It is now 375 ms and not 250, and the worst of 400 seeds takes 1.91 s.
 
-## A rolling restart and its 250 ms: open
+## A rolling restart and its 250 ms: fixed at the second try
 
 "After" is with the change that was undone.
 
@@ -49,8 +49,14 @@ was over before its votes could be back. It is now 375 ms and not 250, and the w
 | 0s, the default of `up` | 1.9 s | 2.7 s | **657 ms** | 1.0 s |
 
 So the promise was missed only without a warm-up, which is how the outside check restarts nodes. A node let callers in before it had reached its peers, and held them. That change opened its port once its replicas knew their leaders, which the second try leaves out.
-What is left is the first two seconds of a JVM that has loaded and compiled nothing. Giving `up`'s founders a warm-up would mend that, but slows every start of a local cluster, and there was no time left to try it against all that start one.
+What was left is the first two seconds of a JVM that has loaded and compiled nothing.
 
-**Tests.** `UnfitLeaderTest`. `LineupTest` is expected to fail, for what is left.
+**Fix.** `up` gives its founders 6 s of warm-up, which they skip unless the cluster is at work (`--quick-cold-start`), so `up` and a restart of all nodes take no longer. With 3 s, one
+of two rolling restarts still missed the limit, at 262 ms. With 6 s both held.
 
-**Cost.** A split vote is repeated a little later.
+A node that returns to a cluster at work also keeps its port closed until its replicas have leaders, for 3 s at most. The outside check had once seen a waiting read end 1.8 s late at a node
+that had just started. If a replica is still at its gate after those 3 s the port opens even in mid-rehearsal, so that the node can say whom it waits for. A founder on an empty folder now starts its replicas first too.
+
+**Tests.** `UnfitLeaderTest`, `LineupTest`, `StartingIT.aFounderOfUpWarmsUpWhenItReturnsButNotWhenAllStart` and `aNodeThatReturnsLooksForItsLeaders…`.
+
+**Cost.** A split vote is repeated a little later. Under `up` a founder's restart takes 6 s longer, and its first one writes the log's 1 GiB. An operator who gives `--warm-up 0s` still gets the slow first seconds.

@@ -65,9 +65,9 @@ final class ClusterEndpoints {
                                 ? ""
                                 : " (waiting for nodes " + replica.getWaitingForList() + ")"))
                 .toList();
-        // Without a leader it can't know how far behind it is.
+        // Without a leader it can't know how far behind it is. But nothing commits during an election.
         List<String> leaderless = report.get().getReplicasList().stream()
-                .filter(replica -> !replica.hasLeader())
+                .filter(replica -> !replica.hasLeader() && !replica.getLedLately())
                 .map(ClusterEndpoints::nameOf)
                 .toList();
         if (!report.get().getDoubt().isEmpty()

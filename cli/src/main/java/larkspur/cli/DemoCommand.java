@@ -52,8 +52,9 @@ final class DemoCommand implements Callable<Integer> {
     }
 
     private static int run(Path dir, int port, PrintWriter out) throws IOException, InterruptedException {
-        ClusterPlan plan =
-                ClusterPlan.founding(NODES, port, ClusterSettings.DEFAULT_SHARDS, ClusterPlan.HOST, Map.of());
+        // The sale would be over before the node that is killed had warmed up.
+        ClusterPlan plan = ClusterPlan.founding(
+                NODES, port, ClusterSettings.DEFAULT_SHARDS, ClusterPlan.HOST, Map.of("--warm-up", "0s"));
         var cluster = new LocalCluster(dir, plan, Optional.empty());
         out.printf("Starting %d nodes, a payment provider and a warehouse in %s%n", NODES, dir);
         cluster.up(out);

@@ -33,8 +33,8 @@ record Lineup(Path dir, ClusterPlan plan) {
         }
         ca().ifPresent(ca -> options.addAll(List.of("--tls-dir=" + tlsDir(), "--provider-ca=" + ca)));
         if (!plan.nodeOptions().containsKey("--warm-up")) {
-            // One that joins is not missed meanwhile, and its first callers would wait for its classes to load.
-            options.add(id < plan.founders() ? "--warm-up=0s" : "--warm-up=6s");
+            // While other nodes serve it is not missed, and its first callers would wait for its classes to load.
+            options.addAll(List.of("--warm-up=6s", "--quick-cold-start"));
         }
         plan.nodeOptions().forEach((flag, value) -> options.add(flag + "=" + value));
         return new Member(dir, "node-" + id, plan.url(id), List.of(plan.url(id).getPort(), plan.peerPort(id)), options);

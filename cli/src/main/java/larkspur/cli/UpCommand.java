@@ -94,7 +94,8 @@ final class UpCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             paramLabel = "TIME",
-            description = "Of each node's JVM, at each start. Default here: 0s, and 6s for a node that joins.")
+            description =
+                    "Of each node's JVM, at each start. Default here: 6s, and none for founders while the cluster is not at work.")
     private @Nullable String warmUp;
 
     @Option(names = "--archive", paramLabel = "DIR", description = "A folder for finished orders. Default: none.")

@@ -6,16 +6,12 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LineupTest {
     /** A cold JVM holds its first orders for up to a second, so a rolling restart then misses its 250 ms. */
     @Test
-    @ExpectedToFail(
-            value = "A founder is restarted with the command of its first start, for which `up` turns the warm-up off",
-            withExceptions = AssertionError.class)
     void aFounderThatIsRestartedWarmsUpBeforeItTakesOrders(@TempDir Path dir) {
         Lineup lineup = new Lineup(dir, ClusterPlan.founding(3, 8080, 24, ClusterPlan.HOST, Map.of()));
-        assertThat(lineup.node(0).options()).doesNotContain("--warm-up=0s");
+        assertThat(lineup.node(0).options()).doesNotContain("--warm-up=0s").contains("--warm-up=6s");
     }
 }

@@ -218,7 +218,7 @@ class StartingIT {
     void aRestartedNodeHearsItsPeersWhileItWarmsUp() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=1")) {
             cluster.kill(0);
-            Process warming = start(cluster, 0, option -> option.replace("--warm-up=0s", "--warm-up=1h"));
+            Process warming = start(cluster, 0, option -> option.replace("--warm-up=6s", "--warm-up=1h"));
             try {
                 await().atMost(Run.PATIENCE)
                         .until(() -> Files.exists(data(cluster, 0).resolve("rehearsal")));
@@ -246,11 +246,39 @@ class StartingIT {
     }
 
     @Test
+    void aFounderOfUpWarmsUpWhenItReturnsButNotWhenAllStart() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--disk-limit=256MiB")) {
+            Path log = Path.of(cluster.node(0).path("log").asString());
+            assertThat(log).content().doesNotContain("Prepared", "Warming up");
+            cluster.kill(0);
+            cluster.run("up").succeeded();
+            assertThat(log).content().contains("Prepared");
+        }
+    }
+
+    @Test
+    void aNodeThatReturnsLooksForItsLeadersBeforeItLetsCallersInAndSaysWhomItWaitsFor() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s")) {
+            Path log = Path.of(cluster.node(0).path("log").asString());
+            cluster.kill(0);
+            cluster.kill(1);
+            start(cluster, 0, option -> option);
+            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("Started "));
+            assertThat(log).content().containsSubsequence("still wait for their peers", "Started ");
+            assertThat(cluster.api()
+                            .get("/v1/cluster")
+                            .at("/nodes/0/replicas/0/waiting_for")
+                            .toString())
+                    .contains("1");
+        }
+    }
+
+    @Test
     void aNodeThatCannotOpenItsPortAfterItsWarmUpFails() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=1")) {
             cluster.kill(0);
             try (var _ = new ServerSocket(cluster.url(0).getPort(), 1, InetAddress.getLoopbackAddress())) {
-                Process node = start(cluster, 0, option -> option.replace("--warm-up=0s", "--warm-up=4s"));
+                Process node = start(cluster, 0, option -> option.replace("--warm-up=6s", "--warm-up=4s"));
                 await().atMost(Run.PATIENCE).until(() -> !node.isAlive());
                 assertThat(node.exitValue()).isNotZero();
             }

@@ -49,6 +49,17 @@ public record Node(
         });
     }
 
+    /** Whether a replica is still at its start gate, and so has nobody to serve with. */
+    boolean waitsForPeers() {
+        return stores.status().stream()
+                .anyMatch(replica ->
+                        replica.leadership() == null && !replica.waitingFor().isEmpty());
+    }
+
+    boolean knowsItsLeaders() {
+        return stores.status().stream().allMatch(replica -> replica.leadership() != null);
+    }
+
     /** Opens the node's stores and sets to work. Call it on the loop. */
     public static Node start(
             NodeSettings own,
@@ -113,13 +124,15 @@ public record Node(
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
         Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
         Feed feed = new Feed(world.loop(), intakes, feedSetup, feedAgreement);
-        Reports reports = new Reports(world, stores, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
+        Elections elections = new Elections(world.loop(), stores);
+        Reports reports = new Reports(
+                world, stores, elections, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
         reports.add(report -> report.setDoubt(directory.doubt().orElse("")).setRebuilding(directory.isRebuilding()));
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),
                 directory,
-                new ShardProbe(world, stores, placement, reports),
+                new ShardProbe(world, stores, elections, placement, reports),
                 new Topologies(directory.atlas()),
                 placement,
                 saga,

@@ -79,6 +79,11 @@ public final class NodeCommand implements Callable<Integer> {
     Duration warmUp;
 
     @Option(
+            names = "--quick-cold-start",
+            description = "A founder skips its warm-up unless the cluster is at work, as under `up`.")
+    boolean quickColdStart;
+
+    @Option(
             names = "--drill-poison-customer",
             paramLabel = "CUSTOMER",
             description = "For drills: payment's handler throws on this customer's orders, until the node is started"
@@ -103,8 +108,10 @@ public final class NodeCommand implements Callable<Integer> {
             Security security = checked(() -> tls.open(settings));
             Optional<Welcome> running = claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, showsClusterAtWork(running));
-            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun);
+            boolean clusterWorks = showsClusterAtWork(running);
+            WarmUp begun =
+                    WarmUp.begin(dataDir, room, quickColdStart && !clusterWorks ? Duration.ZERO : warmUp, clusterWorks);
+            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun, clusterWorks);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -113,8 +120,10 @@ public final class NodeCommand implements Callable<Integer> {
             // Callers learn of a node as soon as it has entered, so it must be ready to listen by then.
             applicant.knock(security.members());
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
-            boolean clusterWorks = warmUp.isPositive() && showsClusterAtWork(applicant.enquire(security.members()));
-            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, clusterWorks);
+            boolean returns = warmUp.isPositive()
+                    && !DataFolder.isEmpty(dataDir)
+                    && showsClusterAtWork(applicant.enquire(security.members()));
+            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, returns);
             Welcome welcome = applicant.enter(security.members(), warmUp.plus(START_SKEW));
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
@@ -127,7 +136,8 @@ public final class NodeCommand implements Callable<Integer> {
                     archive,
                     feed,
                     room,
-                    begun);
+                    begun,
+                    welcome.getConfirmed());
         }
         return 0;
     }

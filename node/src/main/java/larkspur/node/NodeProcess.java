@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
@@ -45,11 +47,21 @@ final class NodeProcess {
 
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
-    private static final String WARMING_UP = "It is warming up, and opens its HTTP port afterwards.";
+    /** Several times as long as it takes to pass the start gates and hear a heartbeat. */
+    private static final Duration PEERS_PATIENCE = Duration.ofSeconds(3);
 
-    /** @param server empty until the warm-up is over */
+    private static final Duration LOOK = Duration.ofMillis(20);
+
+    private static final String WARMING_UP = "It is warming up.";
+
+    /** @param server empty until the HTTP port is open */
     private record Running(
-            Node node, Disk disk, HttpApi api, Reception reception, AtomicReference<@Nullable HttpServer> server) {}
+            Node node,
+            Disk disk,
+            HttpApi api,
+            Reception reception,
+            AtomicReference<@Nullable HttpServer> server,
+            AtomicBoolean warmingUp) {}
 
     private NodeProcess() {}
 
@@ -64,6 +76,7 @@ final class NodeProcess {
      * Returns only by throwing. On SIGTERM it hands its leaderships on and answers the requests that it has; it has nothing to save.
      *
      * @param admission empty for a founder
+     * @param clusterWorks whether another node has shown that. Callers are then better off there until this one has reached its peers
      */
     static void run(
             NodeSettings settings,
@@ -72,7 +85,8 @@ final class NodeProcess {
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
-            WarmUp warmUp)
+            WarmUp warmUp,
+            boolean clusterWorks)
             throws InterruptedException {
         // Protobuf builds this at the first use of a map field. That would stall the loop just as the node first leads.
         var _ = LetterCounts.getDescriptor();
@@ -91,21 +105,21 @@ final class NodeProcess {
                 regions,
                 settings.clusterSecret(),
                 security.identity());
+        boolean listensLater = warmUp.isPending() || clusterWorks;
+        Consumer<Running> listen = started -> listen(settings, security, loop, started);
         Running running = loop.call(() -> {
             Running started = start(settings, security, admission, archive, feed, room, loop, pace, network, regions);
-            if (warmUp.isPending()) {
-                started.node.stores().setWarmingUp(true);
-            } else {
-                listen(settings, security, loop, started);
+            setWarmingUp(started, listensLater);
+            if (!listensLater) {
+                listen.accept(started);
             }
             return started;
         });
         Thread hook = new Thread(() -> stop(loop, running), "stop");
         Runtime.getRuntime().addShutdownHook(hook);
         try {
-            if (warmUp.isPending()) {
-                warmUp.finish(running.disk);
-                loop.call(() -> listen(settings, security, loop, running));
+            if (listensLater) {
+                listenWhenFit(loop, running, warmUp, listen);
             }
             LOG.info("Started {}", settings);
             if (admission.isPresent()) {
@@ -118,6 +132,38 @@ final class NodeProcess {
             // It would turn a failure's exit code into 0.
             Runtime.getRuntime().removeShutdownHook(hook);
         }
+    }
+
+    /**
+     * Opens the port once the node is warm and has heard from its leaders, since it would hold a request that came sooner. If a peer
+     * stays away the port opens all the same, even in mid-rehearsal, so that the node can say whom it waits for.
+     */
+    private static void listenWhenFit(NettyLoop loop, Running running, WarmUp warmUp, Consumer<Running> listen)
+            throws InterruptedException {
+        CountDownLatch patience = new CountDownLatch(1);
+        loop.execute(() -> loop.schedule(PEERS_PATIENCE, () -> {
+            if (running.server.get() == null && running.node.waitsForPeers()) {
+                LOG.info("Opening the HTTP port, though some replicas still wait for their peers");
+                listen.accept(running);
+            }
+            patience.countDown();
+        }));
+        warmUp.finish(running.disk);
+        boolean fit = loop.call(running.node::knowsItsLeaders);
+        while (!fit && !patience.await(LOOK.toMillis(), TimeUnit.MILLISECONDS)) {
+            fit = loop.call(running.node::knowsItsLeaders);
+        }
+        LOG.info(fit ? "All replicas have a leader" : "Some replicas have no leader yet");
+        loop.call(() -> {
+            listen.accept(running);
+            setWarmingUp(running, false);
+            return running;
+        });
+    }
+
+    private static void setWarmingUp(Running running, boolean cold) {
+        running.warmingUp.set(cold);
+        running.node.stores().setWarmingUp(cold);
     }
 
     /** Keys can change while it runs. For any other setting it has to be restarted, and says so. */
@@ -204,16 +250,20 @@ final class NodeProcess {
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         Reception reception = new Reception(
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
-        Running running = new Running(node, folder.disk(), api, reception, new AtomicReference<>());
+        Running running =
+                new Running(node, folder.disk(), api, reception, new AtomicReference<>(), new AtomicBoolean());
         node.cluster().addToReports(report -> {
-            if (running.server.get() == null) {
+            if (running.warmingUp.get()) {
                 report.setDoubt(WARMING_UP);
             }
         });
         return running;
     }
 
-    private static HttpServer listen(NodeSettings settings, Security security, NettyLoop loop, Running running) {
+    private static void listen(NodeSettings settings, Security security, NettyLoop loop, Running running) {
+        if (running.server.get() != null) {
+            return;
+        }
         HttpServer server = HttpServer.start(
                 loop,
                 new InetSocketAddress(
@@ -225,8 +275,6 @@ final class NodeProcess {
         server.paceStrangers();
         server.countIn(running.node.cluster().budget());
         running.server.set(server);
-        running.node.stores().setWarmingUp(false);
-        return server;
     }
 
     private static InetSocketAddress peer(String address) {

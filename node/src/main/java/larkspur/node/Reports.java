@@ -22,12 +22,19 @@ final class Reports {
 
     private final Surroundings world;
     private final Stores stores;
+    private final Elections elections;
     private final Map<String, RegionGates> gates;
     private final Supplier<String> feedTrouble;
     private final Map<Long, Consumer<Optional<NodeReport>>> asked = new HashMap<>();
     private Consumer<NodeReport.Builder> addition = _ -> {};
 
-    Reports(Surroundings world, Stores stores, Map<String, RegionGates> gates, Supplier<String> feedTrouble) {
+    Reports(
+            Surroundings world,
+            Stores stores,
+            Elections elections,
+            Map<String, RegionGates> gates,
+            Supplier<String> feedTrouble) {
+        this.elections = elections;
         this.world = world;
         this.stores = stores;
         this.gates = new TreeMap<>(gates);
@@ -72,11 +79,13 @@ final class Reports {
 
     private NodeReport own() {
         NodeReport.Builder report = NodeReport.newBuilder().setFeedTrouble(feedTrouble.get());
+        elections.look();
         for (Stores.ReplicaStatus status : stores.status()) {
             NodeReport.Replica.Builder replica = report.addReplicasBuilder()
                     .setService(status.id().name())
                     .setShard(status.id().shard())
                     .setReady(status.ready())
+                    .setLedLately(elections.wasLedLately(status.id()))
                     .setDamaged(status.damaged())
                     .addAllWaitingFor(status.waitingFor())
                     .setCommitIndex(status.commitIndex())

@@ -23,12 +23,14 @@ final class ShardProbe {
 
     private final Surroundings world;
     private final Stores stores;
+    private final Elections elections;
     private final Placement placement;
     private final Reports reports;
     private final List<GroupId> groups;
     private @Nullable Found found;
 
-    ShardProbe(Surroundings world, Stores stores, Placement placement, Reports reports) {
+    ShardProbe(Surroundings world, Stores stores, Elections elections, Placement placement, Reports reports) {
+        this.elections = elections;
         this.world = world;
         this.stores = stores;
         this.placement = placement;
@@ -40,7 +42,9 @@ final class ShardProbe {
     }
 
     boolean reachesAny() {
-        return knowsLeader() || (found != null && world.loop().nanoTime() - found.atNanos < REMEMBERED.toNanos());
+        return knowsLeader()
+                || groups.stream().anyMatch(elections::wasLedLately)
+                || (found != null && world.loop().nanoTime() - found.atNanos < REMEMBERED.toNanos());
     }
 
     private boolean knowsLeader() {
@@ -50,6 +54,7 @@ final class ShardProbe {
     /** Asks the leader that was last found, and the nodes of one shard at random. */
     private void probe() {
         world.loop().schedule(PERIOD, this::probe);
+        elections.look();
         if (knowsLeader()) {
             return;
         }

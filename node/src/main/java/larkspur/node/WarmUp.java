@@ -24,13 +24,12 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
      * Does all that must come before the node's start. The log gets half of the time at most. A slow disk does the rest at later
      * starts, or as the log grows.
      *
-     * @param clusterWorks whether another node has shown that. Groups then have no vote to spare, so this node's replicas start
-     *     first. If all nodes start together they don't, since each asks the others' HTTP ports for its settings
+     * @param replicasFirst for a node that returns to a cluster at work, whose groups have no vote to spare. Not if all nodes start
+     *     together, since each asks the others' HTTP ports for its settings
      */
-    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean clusterWorks)
+    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean replicasFirst)
             throws InterruptedException {
         long startNanos = System.nanoTime();
-        boolean replicasFirst = clusterWorks && !DataFolder.isEmpty(dataDir);
         // This also refuses at once a folder that another node is using.
         try (FileDisk disk = new FileDisk(dataDir)) {
             // A node that was stopped in its rehearsal has left these files.

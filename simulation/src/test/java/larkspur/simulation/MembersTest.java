@@ -235,4 +235,27 @@ class MembersTest {
             assertThat(probe(shop, 3, "/healthz")).isEqualTo(200);
         });
     }
+
+    /** With one shard, no other shard's leader hides the election from the health check. */
+    @Test
+    void theOtherNodesStayReadyAndHealthyWhileOneRestarts() {
+        Plan oneShard = Plan.scripted(
+                Collections.nCopies(3, ""), 1, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), Plan.SMALL_LOG, 2);
+        List<Integer> statuses = BeyondARestoreTest.outcome(oneShard, Plant.NONE, shop -> {
+            Fleet fleet = shop.world.fleet;
+            List<Integer> seen = new ArrayList<>();
+            shop.idle(5);
+            fleet.cluster().kill(0);
+            for (int poll = 0; poll < 1500; poll++) {
+                if (poll == 500) {
+                    fleet.startIfDead(0);
+                }
+                seen.add(probe(shop, 1 + poll % 2, poll % 4 < 2 ? "/readyz" : "/healthz"));
+                shop.world.simulation.runFor(Duration.ofMillis(1));
+            }
+            return seen;
+        });
+
+        assertThat(statuses).containsOnly(200);
+    }
 }
