@@ -66,6 +66,11 @@ public final class Atlas {
         return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
     }
 
+    /** Whether the node is draining, drained or gone, and so may be switched off for good. */
+    public boolean hasRetired(int node) {
+        return node < seats.size() && (stateOf(node) == Seat.State.DRAINING || stateOf(node) == Seat.State.GONE);
+    }
+
     /** A URL keeps its number, until its disk is declared gone. */
     public Optional<Seat> seatAt(String url) {
         return seats.stream()

@@ -160,6 +160,11 @@ public final class Directory {
         petitions.submit(command, callback);
     }
 
+    /** The refusal to declare a live node gone. */
+    public static String stillAnswers(int node) {
+        return "Node " + node + " still answers. Drain it instead.";
+    }
+
     /** Why this node's map speaks against declaring a node gone. The directory may be silent for want of that very node. */
     public Optional<String> refusalOfGone(int node) {
         Command command = Command.newBuilder().setDeclareGone(node).build();

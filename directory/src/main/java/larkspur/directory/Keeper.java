@@ -48,6 +48,7 @@ final class Keeper implements Store.Leader {
 
     private record Heard(long review, long version) {}
 
+    private final int self;
     private final Loop loop;
     private final Store store;
     private final Ledger ledger;
@@ -69,6 +70,7 @@ final class Keeper implements Store.Leader {
      * @param firstEntry of this term
      */
     Keeper(Atlas own, Store store, LogPosition firstEntry, Resident self, Audience audience) {
+        this.self = self.node();
         this.loop = self.loop();
         this.store = store;
         this.ledger = new Ledger(own.founding(), store);
@@ -118,6 +120,10 @@ final class Keeper implements Store.Leader {
     void execute(Command command, Consumer<String> answer) {
         switch (Commands.judge(atlas, command)) {
             case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
+            // It would stop before any other node had heard of that.
+            case Commands.Granted(Seat seat)
+            when seat.getNode() == self && seat.getState() == Seat.State.GONE ->
+                verdicts.add(() -> answer.accept(Directory.stillAnswers(self)));
             case Commands.Granted(Seat seat) -> {
                 if (change(seat) && seat.getState() == Seat.State.ACTIVE) {
                     // It has until the usual time to make itself heard.
@@ -165,6 +171,7 @@ final class Keeper implements Store.Leader {
         }
         review++;
         callTheRoll();
+        callOnTheRetired();
         if (planIsOld) {
             planIsOld = false;
             goals = Planner.goals(atlas, shortOfDisk);
@@ -211,6 +218,23 @@ final class Keeper implements Store.Leader {
             if (review > ABSENT_REVIEWS && (review + seat.getNode()) % ABSENT_REVIEWS == 0) {
                 audience.brief(seat.getNode(), Long.MAX_VALUE);
             }
+        }
+    }
+
+    /**
+     * Nodes that have left may be restored from a backup in which they were the whole cluster. They know of none that runs now, and
+     * would serve beside it for good. One is called at each review, and none more than once a heartbeat.
+     */
+    private void callOnTheRetired() {
+        List<Seat> retired = atlas.seats().stream()
+                .filter(seat -> atlas.hasRetired(seat.getNode()) && !isPresent(seat.getNode()))
+                // A gone node's address may be a new one's by now.
+                .filter(seat ->
+                        atlas.seatAt(seat.getProfile().getUrl()).orElse(seat).equals(seat))
+                .toList();
+        int turn = (int) (review % Math.max(REVIEWS_PER_HEARTBEAT, retired.size()));
+        if (turn < retired.size()) {
+            audience.brief(retired.get(turn).getNode(), Long.MAX_VALUE);
         }
     }
 

@@ -161,4 +161,13 @@ class DirectoryTest {
         assertThat(town.atlas(3).version()).isZero();
         town.awaitSettledOn(0, 1, 2, 3);
     }
+
+    /** The request may have been long on its way. The leader would stop before anybody else had heard of the change. */
+    @Test
+    void theDirectorysLeaderDoesNotDeclareItselfGone() {
+        Town town = new Town(1, 3);
+        town.awaitSettledOn(0, 1, 2);
+        assertThat(town.submit(1, Command.newBuilder().setDeclareGone(0)).toString())
+                .contains("still answers");
+    }
 }

@@ -113,11 +113,15 @@ class IdentityTest {
                 disk.makeAllReadable();
             }
         }
+        List.of(3, 4, 5).forEach(town.cluster::kill);
         town.run(5);
         FOUNDERS.forEach(town.cluster::start);
         town.run(60);
         assertNoneTakesPart(town, FOUNDERS);
         assertThat(town.atlas(0).seats()).hasSize(errorPasses ? 6 : 3);
+        List.of(3, 4, 5).forEach(town.cluster::start);
+        town.run(60);
+        assertNoneTakesPart(town, FOUNDERS);
         town.awaitCounting();
     }
 
@@ -378,6 +382,30 @@ class IdentityTest {
             assertThat(town.stopped.keySet()).containsExactlyElementsOf(joiners);
             town.awaitSettledOn(0, 1, 2);
         }
+    }
+
+    /** The later nodes hold the whole directory, so they need no founder, and the founders' map doesn't know them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRestoreFromBeforeAMoveLeavesOneClusterThoughTheLaterNodesRun(boolean foundersAreGone) {
+        Town town = new Town(1, 3);
+        Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
+        DirectoryTest.movedHouse(town);
+        FOUNDERS.forEach(town.cluster::kill);
+        town.run(5);
+        FOUNDERS.stream()
+                .filter(_ -> foundersAreGone)
+                .forEach(node -> town.submit(3, Command.newBuilder().setDeclareGone(node)));
+        // Two clusters would count against each other.
+        town.idle = true;
+        town.run(20);
+        town.restore(backup, FOUNDERS);
+        List.of(3, 4, 5).forEach(node -> town.cluster.process(node).pause());
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(3);
+        List.of(3, 4, 5).forEach(node -> town.cluster.process(node).resume());
+        town.run(15);
+        assertThat(town.stopped).containsOnlyKeys(FOUNDERS);
     }
 
     @Test

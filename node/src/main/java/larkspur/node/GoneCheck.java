@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import larkspur.api.v1.NodeReport;
 import larkspur.directory.Atlas;
 import larkspur.directory.Berths;
+import larkspur.directory.Directory;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Seat;
 
@@ -42,7 +43,7 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
 
     private Optional<String> refusal(List<Berth> berths, Map<Integer, Optional<NodeReport>> answers) {
         if (answers.getOrDefault(node, Optional.empty()).isPresent()) {
-            return Optional.of("Node " + node + " still answers. Drain it instead.");
+            return Optional.of(Directory.stillAnswers(node));
         }
         return berths.stream()
                 .flatMap(berth -> survivors(berth)

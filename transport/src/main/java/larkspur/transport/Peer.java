@@ -155,7 +155,9 @@ final class Peer {
             return;
         }
         Sockets.connect(network.loop, address, channel -> attempt = network.dialled(channel, this, address), cause -> {
-            network.warn("Can't reach node " + node + " at " + Sockets.name(address) + ": " + cause);
+            if (!network.mayBeOff.test(node)) {
+                network.warn("Can't reach node " + node + " at " + Sockets.name(address) + ": " + cause);
+            }
             failedToConnect();
         });
     }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import larkspur.platform.Network;
 import larkspur.transport.v1.Duplicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ public final class PeerNetwork implements Network, AutoCloseable {
     final int self;
     final Credentials credentials;
     final byte[] scratch = new byte[Outflow.PACK_BYTES];
+
+    IntPredicate mayBeOff = _ -> false;
 
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Map<Integer, Receiver> receivers = new HashMap<>();
@@ -158,6 +161,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
     /** Says where the nodes that are not listed are, or null while that is unknown. Such a node can still dial this one. */
     public void locateOthers(IntFunction<@Nullable InetSocketAddress> addresses) {
         others = addresses;
+    }
+
+    /** Says which nodes need not be running, so that a failure to reach them is no cause for a warning. */
+    public void excuse(IntPredicate nodes) {
+        mayBeOff = nodes;
     }
 
     @Nullable
