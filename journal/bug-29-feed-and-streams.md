@@ -34,7 +34,22 @@ first read for sending: above the topic's last for that order, or none if the to
 
 **Cost.** The feed's user needs `Read` on the topic. After a restore, events wait until each shard has read all that was sent since the backup.
 
-**Still open** if Kafka has deleted those records by then (`FeedTest.soItDoesIfTheBackupIsOlderThanTheTopicsRetention`). Nothing then knows what consumers were told, so any number either skips an event or tells one twice.
+### If Kafka has deleted those records
+
+**Cause.** The read-back passed over the missing part without noticing, and the orders' own counts were used again.
+
+**Fix.** The reader reports a start that lies before the topic's first record, and a shard notices a topic that is not its bookmark's. The orders from before the cold start then number their new events from the
+seconds since 2020 (`Gaps`), which is also above what an earlier restore of that copy used, if the clocks are right. Events that the copy already had keep their numbers, and so do later orders.
+
+A quiet shard's bookmark would fall behind the retention, and every plain restart would jump. So leaders ask for the topic's ends every 30 s, and bookmarks follow.
+
+**Tests.** In `FeedTest`, `soItDoesIfTheBackupIsOlderThanTheTopicsRetention` and the three after it. `TopicReaderTest`.
+
+**Cost.** Numbers can jump, also after a plain restart of all nodes that outlasts the retention or changes the topic. A short connection to the brokers every 30 s, and a small write in a quiet shard when the topic has grown.
+
+**What can't be had.** An event that was told in the lost time is now told again under a new number, where it used to be skipped. Take a copy whose order is only placed. In one lost time consumers had
+`authorized` as event 2, and in another `stuck`, with the authorization's answer lost. With those records gone the nodes and the providers are the same in both. The first needs `authorized` to be 2, and the second needs more.
+The promise is at least once, and a consumer can tell a repeat by its type but can't recover a skip. `FeedTest.whatItHasHeardIsNotToldAgainThoughTheBackupIsOlderThanTheTopicsRetention` is expected to fail.
 
 ## A new subscriber missed the events of its roll-out: fixed
 

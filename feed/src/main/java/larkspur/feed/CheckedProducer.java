@@ -37,6 +37,11 @@ record CheckedProducer(Producer<String, byte[]> kafka, ProducerMetadata metadata
         return Objects.requireNonNullElse(metadata.fetch().clusterResource().clusterId(), "without an id");
     }
 
+    /** Before Kafka 2.8 every topic's id is zero. */
+    Destination destination(String topic) {
+        return new Destination(topic, metadata.fetch().topicId(topic).toString(), cluster());
+    }
+
     /** {@code onRefusal} is told, on the producer's thread, why an address was not connected to. */
     static CheckedProducer open(Map<String, Object> settings, Consumer<String> onRefusal) {
         ProducerConfig config = new ProducerConfig(settings);

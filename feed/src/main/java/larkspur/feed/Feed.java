@@ -47,6 +47,9 @@ public final class Feed {
     /** How often events that the topic has refused are offered again, and the brokers' cluster is looked at. */
     private static final Duration RECHECK = Duration.ofSeconds(5);
 
+    /** How often the topic's ends are asked for. A quiet shard's bookmark would otherwise fall behind its retention. */
+    private static final Duration SURVEY = Duration.ofSeconds(30);
+
     /** Several times what a core's orders make, and yet a backlog that leaves at this rate doesn't crowd them out. */
     private static final int CATCH_UP_EVENTS_PER_SECOND = 40_000;
 
@@ -67,7 +70,7 @@ public final class Feed {
     private final Map<Integer, Lane> lanes = new HashMap<>();
     /** Why each shard's events wait. */
     private final SortedMap<Integer, String> troubles = new TreeMap<>();
-    /** By partition, the offset after the last event that this node has had acknowledged. */
+    /** By partition, the offset that the topic is known to have reached. */
     private final Map<Integer, Long> reached = new HashMap<>();
 
     private Destination destination;
@@ -82,11 +85,12 @@ public final class Feed {
         this.outboxes = outboxes;
         this.peers = peers;
         this.hasSink = setup.sink().isPresent();
-        this.destination = new Destination(setup.topic(), "");
+        this.destination = Destination.unknown(setup.topic());
         setup.sink()
                 .ifPresent(sink -> loop.execute(() -> {
                     locate(sink);
                     beat(sink);
+                    survey(sink);
                 }));
     }
 
@@ -104,10 +108,10 @@ public final class Feed {
     /** Also on a node that leads no shard, since its peers need its word. */
     private void locate(Sink sink) {
         sink.locate(
-                cluster -> loop.execute(() -> {
-                    if (!cluster.equals(destination.cluster())) {
-                        LOG.info("The feed's brokers belong to Kafka cluster {}", cluster);
-                        destination = new Destination(destination.topic(), cluster);
+                found -> loop.execute(() -> {
+                    if (!found.equals(destination)) {
+                        LOG.info("The feed's topic has the id {}, in Kafka cluster {}", found.topicId(), found.cluster());
+                        destination = found;
                         reached.clear();
                         peers.announce(destination);
                     }
@@ -120,6 +124,28 @@ public final class Feed {
                     unreachable = cause;
                     loop.schedule(destination.isKnown() ? RECHECK : AFTER_FAILURE, () -> locate(sink));
                 }));
+    }
+
+    private void survey(Sink sink) {
+        Runnable again = () -> loop.schedule(SURVEY, () -> survey(sink));
+        Destination asked = destination;
+        if (shardsLed == 0) {
+            again.run();
+            return;
+        }
+        sink.findEnds(
+                asked.cluster(),
+                ends -> loop.execute(() -> {
+                    reach(asked, ends);
+                    again.run();
+                }),
+                _ -> loop.execute(again));
+    }
+
+    private void reach(Destination where, Map<Integer, Long> offsets) {
+        if (where.equals(destination)) {
+            reached.putAll(offsets);
+        }
     }
 
     private void beat(Sink sink) {
@@ -266,7 +292,8 @@ public final class Feed {
                             .setPosition(page.getReadBackFrom().toBuilder().putAllOffsets(stretch.next()))
                             .setReadBack(ReadBack.newBuilder()
                                     .addAllEvents(stretch.events())
-                                    .setAtEnd(stretch.isLast())),
+                                    .setAtEnd(stretch.isLast())
+                                    .setGap(stretch.gap())),
                     next -> {
                         if (next.hasReadBackFrom() && next.getIncarnation() == page.getIncarnation()) {
                             readBack(next, to, stretch.ends());
@@ -318,9 +345,7 @@ public final class Feed {
                 delivery.sent.remove(FeedOutbox.nameOf(event));
                 delivery.held.add(event.getOrder());
             }
-            if (delivery.to.equals(destination)) {
-                reached.putAll(outcome.reached());
-            }
+            reach(delivery.to, outcome.reached());
             if (!outcome.unsent().isEmpty()) {
                 complain(outcome.cause());
                 loop.schedule(AFTER_FAILURE, () -> send(delivery, outcome.unsent()));

@@ -18,7 +18,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.TopicPosition;
@@ -61,8 +63,13 @@ public final class KafkaSink implements Sink {
     }
 
     @Override
-    public void locate(Consumer<String> then, Consumer<String> onFailure) {
-        attempt(() -> connected().cluster(), then, onFailure);
+    public void locate(Consumer<Destination> then, Consumer<String> onFailure) {
+        attempt(() -> connected().destination(topic), then, onFailure);
+    }
+
+    @Override
+    public void findEnds(String cluster, Consumer<Map<Integer, Long>> then, Consumer<String> onFailure) {
+        withReader(cluster, TopicReader::ends, _ -> true, then, onFailure);
     }
 
     @Override
@@ -78,6 +85,15 @@ public final class KafkaSink implements Sink {
             Consumer<Stretch> then,
             Consumer<String> onFailure) {
         String cluster = Destination.parse(from.getDestination()).cluster();
+        withReader(cluster, open -> open.read(from, ends, buckets), Stretch::isLast, then, onFailure);
+    }
+
+    private <T> void withReader(
+            String cluster,
+            Function<TopicReader, T> work,
+            Predicate<T> isLast,
+            Consumer<T> then,
+            Consumer<String> onFailure) {
         attempt(
                 () -> {
                     CheckedProducer guide = connected();
@@ -89,11 +105,11 @@ public final class KafkaSink implements Sink {
                         if (reader == null) {
                             reader = TopicReader.open(settings, probedLeaders(partitions), topic);
                         }
-                        Stretch stretch = reader.read(from, ends, buckets);
-                        if (stretch.isLast()) {
+                        T result = work.apply(reader);
+                        if (isLast.test(result)) {
                             closeReader();
                         }
-                        then.accept(stretch);
+                        then.accept(result);
                     } catch (IOException | RuntimeException | LinkageError e) {
                         onFailure.accept(describe(e));
                         closeReader();

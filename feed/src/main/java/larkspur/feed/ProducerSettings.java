@@ -26,6 +26,9 @@ public final class ProducerSettings {
             // The feed tries again for ever, so this only decides how soon it can say what is wrong.
             ProducerConfig.MAX_BLOCK_MS_CONFIG,
             5000,
+            // So that every node soon hears of a topic that was created again.
+            ProducerConfig.METADATA_MAX_AGE_CONFIG,
+            5000,
             // Or a broker could ask for this node's metrics.
             ProducerConfig.ENABLE_METRICS_PUSH_CONFIG,
             false,

@@ -27,15 +27,19 @@ public interface Sink {
      *
      * @param next where the part after it begins
      * @param ends where the topic ended when its first part was read
+     * @param gap whether some of the part may have been deleted
      */
-    record Stretch(List<FeedEvent> events, Map<Integer, Long> next, Map<Integer, Long> ends) {
+    record Stretch(List<FeedEvent> events, Map<Integer, Long> next, Map<Integer, Long> ends, boolean gap) {
         boolean isLast() {
             return ends.entrySet().stream().allMatch(end -> next.getOrDefault(end.getKey(), 0L) >= end.getValue());
         }
     }
 
-    /** Finds the id of the Kafka cluster that the brokers belong to. */
-    void locate(Consumer<String> then, Consumer<String> onFailure);
+    /** Finds the ids of the topic and of the Kafka cluster that the brokers belong to. */
+    void locate(Consumer<Destination> then, Consumer<String> onFailure);
+
+    /** Finds, by partition, the offset after the topic's last record. */
+    void findEnds(String cluster, Consumer<Map<Integer, Long>> then, Consumer<String> onFailure);
 
     /** No other cluster's acknowledgement counts. */
     void send(String cluster, List<FeedEvent> events, Consumer<Outcome> then);

@@ -104,7 +104,7 @@ final class TopicReader implements AutoCloseable {
         if (!answered) {
             throw new TimeoutException("no broker has given any of it in " + PATIENCE.toSeconds() + " s");
         }
-        return new Sink.Stretch(events, next, ends);
+        return new Sink.Stretch(events, next, ends, hasGap(from, starts));
     }
 
     @Override
@@ -112,7 +112,7 @@ final class TopicReader implements AutoCloseable {
         consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
 
-    private Map<Integer, Long> ends() {
+    Map<Integer, Long> ends() {
         List<TopicPartition> partitions = consumer.partitionsFor(topic).stream()
                 .map(info -> partition(info.partition()))
                 .toList();
@@ -121,6 +121,20 @@ final class TopicReader implements AutoCloseable {
         }
         return consumer.endOffsets(partitions).entrySet().stream()
                 .collect(Collectors.toMap(end -> end.getKey().partition(), Map.Entry::getValue));
+    }
+
+    /** Ask after reading, since a consumer passes over what is deleted meanwhile without a word. */
+    private boolean hasGap(TopicPosition from, Map<Integer, Long> starts) {
+        Map<TopicPartition, Long> firsts = consumer.beginningOffsets(
+                starts.keySet().stream().map(this::partition).toList());
+        return firsts.entrySet().stream().anyMatch(first -> {
+            int partition = first.getKey().partition();
+            long start = starts.getOrDefault(partition, 0L);
+            // A start that was found by time is sure only if an older record is left.
+            return from.containsOffsets(partition)
+                    ? start != from.getOffsetsOrThrow(partition) || start < first.getValue()
+                    : first.getValue() > 0 && start <= first.getValue();
+        });
     }
 
     /** An offset beyond the topic's present end is from an earlier topic of that name. */

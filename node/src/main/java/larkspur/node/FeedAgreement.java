@@ -29,7 +29,7 @@ final class FeedAgreement implements Peers {
         this.placement = placement;
         this.mode = setup.mode();
         this.disks = disks;
-        this.own = new Destination(setup.topic(), "");
+        this.own = Destination.unknown(setup.topic());
         words = new ShardGossip(world, Topic.FEED, placement.shards(), placement::nodesOfShard, this::word);
     }
 
@@ -55,9 +55,12 @@ final class FeedAgreement implements Peers {
             if (!other.topic().equals(own.topic())) {
                 return Optional.of("its --feed-topic is not '" + other.topic() + "'" + whose);
             }
-            if (other.isKnown() && !other.equals(own)) {
+            if (other.isKnown() && !other.cluster().equals(own.cluster())) {
                 return Optional.of(
                         "its --feed names Kafka cluster " + own.cluster() + " and not " + other.cluster() + whose);
+            }
+            if (other.isKnown() && !other.equals(own)) {
+                return Optional.of("its topic has the id " + own.topicId() + " and not " + other.topicId() + whose);
             }
         }
         int needed = Math.min(2, placement.nodesOfShard(shard).size());

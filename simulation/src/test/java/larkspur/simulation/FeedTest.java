@@ -115,7 +115,7 @@ class FeedTest {
     void noEventLeavesWhileOneNodeHasAnotherTopic() {
         withFeed((shop, topic) -> {
             Topic mistyped = elsewhere(shop, 1);
-            topic.setups.put(1, loop -> Feed.Setup.to(mistyped.sink(loop), "mistyped"));
+            topic.setups.put(1, loop -> mistyped.setup(loop, "mistyped"));
             restartInTurn(shop);
             shop.sell(1);
             shop.awaitRest();
@@ -167,9 +167,83 @@ class FeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the topic knows what consumers were told", withExceptions = AssertionError.class)
     void soItDoesIfTheBackupIsOlderThanTheTopicsRetention() {
-        hearsAfterARestore(Topic::expire);
+        hearsAfterARestore(topic -> {
+            topic.expire();
+            topic.allowsJumps = true;
+        });
+    }
+
+    @Test
+    void soItDoesIfTheTopicWasMadeAgainAfterTheBackup() {
+        hearsAfterARestore(topic -> {
+            topic.makeAgain();
+            topic.allowsJumps = true;
+        });
+    }
+
+    @Test
+    void aJumpIsAboveThatOfAnEarlierRestoreAndSparesLaterOrders() {
+        withFeed((shop, topic) -> {
+            topic.allowsJumps = true;
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.idle(30);
+            topic.expire();
+            shop.world.backups.restore(copy);
+            shop.awaitNodes();
+            shop.idle(30);
+            assertThat(topic.jumps()).isOne();
+            topic.expire();
+            topic.failingShare = 1;
+            shop.world.backups.restore(copy, shop::heal);
+            shop.awaitNodes();
+            // These come before the read-back.
+            shop.sell(1);
+            shop.awaitRest();
+            topic.failingShare = 0;
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(topic.eventsOf(order).getLast().getKind()).isEqualTo(FeedEvent.Kind.PAYMENT_CAPTURED);
+            assertThat(topic.jumps()).isEqualTo(2);
+        });
+    }
+
+    @Test
+    void aRestartLeavesNoGapThoughAShardWasQuietForLongerThanTheRetention() {
+        withFeed((shop, topic) -> {
+            shop.fail("refuse authorize");
+            SeenOrder stuck = shop.place(1).getFirst().getOrders(0);
+            shop.idle(30);
+            topic.addOthersRecords(10);
+            shop.idle(40);
+            topic.expire();
+            shop.heal();
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            assertThat(shop.intervene("replay", stuck).getHttpStatus()).isEqualTo(202);
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "only the topic knows what consumers were told", withExceptions = AssertionError.class)
+    void whatItHasHeardIsNotToldAgainThoughTheBackupIsOlderThanTheTopicsRetention() {
+        withFeed((shop, topic) -> {
+            topic.allowsJumps = true;
+            shop.fail("refuse book");
+            shop.place(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.heal();
+            drain(shop);
+            topic.expire();
+            shop.world.backups.restore(copy);
+            shop.awaitNodes();
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
     }
 
     private static void hearsAfterARestore(Consumer<Topic> meanwhile) {
@@ -191,20 +265,25 @@ class FeedTest {
 
     @Test
     void aRestoreReadsBackATopicThatHasGrownSinceTheBackup() {
-        hearsAfterGrowthAndARestore(_ -> {});
+        hearsAfterGrowthAndARestore(0, _ -> {});
     }
 
-    @Test
-    @ExpectedToFail(value = "the bookmark keeps the old topic's offsets", withExceptions = AssertionError.class)
-    void soItDoesIfTheTopicWasMadeAgainBeforeTheBackup() {
-        hearsAfterGrowthAndARestore(Topic::makeAgain);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void soItDoesIfTheTopicWasMadeAgainBeforeTheBackup(int seconds) {
+        hearsAfterGrowthAndARestore(seconds, topic -> {
+            topic.makeAgain();
+            // The nodes may not have noticed yet.
+            topic.allowsJumps = seconds == 0;
+        });
     }
 
-    private static void hearsAfterGrowthAndARestore(Consumer<Topic> beforeTheBackup) {
+    private static void hearsAfterGrowthAndARestore(int secondsBefore, Consumer<Topic> beforeTheBackup) {
         withFeed((shop, topic) -> {
             shop.sell(1);
             drain(shop);
             beforeTheBackup.accept(topic);
+            shop.idle(secondsBefore);
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(2);
@@ -259,7 +338,7 @@ class FeedTest {
         withFeed((shop, topic) -> {
             Topic other = elsewhere(shop, 2);
             topic.failingShare = onlyThatAnswers ? 1 : 0;
-            topic.setups.put(1, loop -> Feed.Setup.to(other.sink(loop), "orders"));
+            topic.setups.put(1, loop -> other.setup(loop, "orders"));
             restartInTurn(shop);
             shop.sell(1);
             shop.idle(5);

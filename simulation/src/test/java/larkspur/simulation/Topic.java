@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import larkspur.events.OrderRef;
+import larkspur.feed.Destination;
 import larkspur.feed.Feed;
 import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
@@ -35,6 +37,8 @@ final class Topic implements Plant {
     String refusedOrder = "";
 
     int refusedSequence = 1;
+    /** Whether a script has put a part of the topic beyond a cold start's reach. */
+    boolean allowsJumps;
     /** A planted bug. */
     boolean lying;
 
@@ -48,6 +52,8 @@ final class Topic implements Plant {
     private Loop outside;
     private int repeats;
     private int logStart;
+    private int id;
+    private int jumps;
 
     Topic(long seed) {
         dice = new Dice(new SplittableRandom(seed));
@@ -61,12 +67,12 @@ final class Topic implements Plant {
 
     @Override
     public Feed.Setup feed(int node, Loop loop) {
-        return setups.getOrDefault(node, own -> Feed.Setup.to(sink(own), "orders"))
+        return setups.getOrDefault(node, own -> setup(own, "orders"))
                 .apply(loop);
     }
 
-    Sink sink(Loop sender) {
-        return new Connection(sender);
+    Feed.Setup setup(Loop sender, String name) {
+        return Feed.Setup.to(new Connection(sender, name), name);
     }
 
     boolean isEmpty() {
@@ -81,11 +87,21 @@ final class Topic implements Plant {
     /** It is deleted and created again, so its offsets start from 0. Consumers still remember what it held. */
     void makeAgain() {
         log.clear();
+        id++;
         logStart = 0;
+    }
+
+    /** As if from a shard that another node leads. */
+    void addOthersRecords(int count) {
+        log.addAll(Collections.nCopies(count, FeedEvent.newBuilder().setOrder(OrderRef.of("other", 1).key()).build()));
     }
 
     int repeats() {
         return repeats;
+    }
+
+    int jumps() {
+        return jumps;
     }
 
     List<FeedEvent> eventsOf(SeenOrder order) {
@@ -161,23 +177,29 @@ final class Topic implements Plant {
     private Sink.Stretch stretch(TopicPosition from, Map<Integer, Long> ends, IntPredicate buckets) {
         long early =
                 log.stream().takeWhile(event -> event.getAt() < from.getSince()).count();
-        int start = (int) Math.max(logStart, from.getOffsetsOrDefault(0, early));
+        long wanted = from.getOffsetsOrDefault(0, early);
+        int start = (int) Math.max(logStart, wanted);
         int stop = Math.min(log.size(), start + STRETCH_EVENTS);
         return new Sink.Stretch(
                 log.subList(start, stop).stream()
                         .filter(event -> buckets.test(new OrderRef(event.getOrder()).bucket()))
                         .toList(),
                 Map.of(0, (long) stop),
-                ends.isEmpty() ? end() : ends);
+                ends.isEmpty() ? end() : ends,
+ wanted < logStart);
     }
 
     private void append(FeedEvent event) {
         log.add(event);
         List<FeedEvent> before =
                 firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
-        if (event.getSequence() == before.size() + 1) {
+        int next = before.isEmpty() ? 1 : before.getLast().getSequence() + 1;
+        if (event.getSequence() == next) {
             before.add(event);
-        } else if (event.getSequence() <= before.size() && event.equals(before.get(event.getSequence() - 1))) {
+        } else if (event.getSequence() > next && allowsJumps) {
+            before.add(event);
+            jumps++;
+        } else if (before.contains(event)) {
             repeats++;
         } else {
             flaws.add("After " + before + " came " + event);
@@ -186,14 +208,21 @@ final class Topic implements Plant {
 
     private final class Connection implements Sink {
         private final Loop sender;
+        private final String name;
 
-        Connection(Loop sender) {
+        Connection(Loop sender, String name) {
+            this.name = name;
             this.sender = sender;
         }
 
         @Override
-        public void locate(Consumer<String> then, Consumer<String> onFailure) {
-            answer(() -> then.accept(cluster), onFailure);
+        public void locate(Consumer<Destination> then, Consumer<String> onFailure) {
+            answer(() -> then.accept(new Destination(name, "id-" + id, cluster)), onFailure);
+        }
+
+        @Override
+        public void findEnds(String expected, Consumer<Map<Integer, Long>> then, Consumer<String> onFailure) {
+            answer(() -> then.accept(end()), onFailure);
         }
 
         @Override

@@ -5,6 +5,7 @@ import java.util.Optional;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedNote;
+import larkspur.intake.v1.ReadBack;
 import larkspur.intake.v1.TopicPosition;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
@@ -32,13 +33,21 @@ final class Bookmark {
         return Optional.of(from.setSince(since == 0 ? tx.wallMillis() : since).build());
     }
 
-    static void readBackTo(Transaction tx, TopicPosition reached, boolean atEnd) {
+    static void readBackTo(Transaction tx, FeedBounds.Builder bounds, TopicPosition reached, ReadBack found) {
+        String earlier = Tables.FEED_NOTES.getOrEmpty(tx, KEY).getPosition().getDestination();
+        // What was forgotten may have gone to the earlier topic.
+        if (found.getGap() || !(earlier.isEmpty() || earlier.equals(reached.getDestination()))) {
+            Gaps.note(bounds);
+        }
+        if (found.getAtEnd()) {
+            Gaps.endReadBack(tx, bounds);
+        }
         Tables.FEED_NOTES.put(
                 tx,
                 KEY,
                 FeedNote.newBuilder()
                         .setPosition(reached)
-                        .setReadBackIn(atEnd ? tx.incarnation() : 0)
+                        .setReadBackIn(found.getAtEnd() ? tx.incarnation() : 0)
                         .build());
     }
 
@@ -49,7 +58,9 @@ final class Bookmark {
         reached.getOffsetsMap()
                 .forEach((partition, offset) ->
                         position.putOffsets(partition, Math.max(offset, position.getOffsetsOrDefault(partition, 0))));
-        Tables.FEED_NOTES.put(tx, KEY, mark.toBuilder().setPosition(position).build());
-        bounds.setRememberedUntil(tx.wallMillis());
+        if (bounds.getOn() && !position.build().equals(mark.getPosition())) {
+            Tables.FEED_NOTES.put(tx, KEY, mark.toBuilder().setPosition(position).build());
+            bounds.setRememberedUntil(tx.wallMillis());
+        }
     }
 }

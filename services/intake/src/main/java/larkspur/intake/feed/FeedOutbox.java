@@ -33,12 +33,11 @@ public final class FeedOutbox {
     public static boolean turn(Transaction tx, FeedMode mode, long lastAcceptedAt) {
         FeedBounds bounds = bounds(tx);
         if (mode == FeedMode.ON && !bounds.getOn()) {
-            Tables.FEED_BOUNDS.set(
-                    tx,
-                    bounds.toBuilder()
-                            .setOn(true)
-                            .setRememberedUntil(tx.wallMillis())
-                            .build());
+            FeedBounds on = bounds.toBuilder()
+                    .setOn(true)
+                    .setRememberedUntil(tx.wallMillis())
+                    .build();
+            Tables.FEED_BOUNDS.set(tx, Gaps.withColdStart(tx, on));
             return true;
         }
         if (mode == FeedMode.OFF && bounds.getOn()) {
@@ -59,6 +58,8 @@ public final class FeedOutbox {
             long until = lastAcceptedAt == 0 ? tx.wallMillis() : lastAcceptedAt;
             Tables.FEED_BOUNDS.set(
                     tx, bounds.toBuilder().setRememberedUntil(until).build());
+        } else if (bounds.getIncarnation() != Tables.FEED_BOUNDS.get(tx).getIncarnation()) {
+            Tables.FEED_BOUNDS.set(tx, bounds);
         }
         return bounds.getOn();
     }
@@ -119,7 +120,7 @@ public final class FeedOutbox {
 
     /** Earlier releases sent each event under the order's own count, so those that they have left have their final sequence. */
     private static FeedBounds bounds(Transaction tx) {
-        FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
+        FeedBounds bounds = Gaps.withColdStart(tx, Tables.FEED_BOUNDS.get(tx));
         return bounds.getRememberedUntil() == 0 && bounds.getNumbered() == 0
                 ? bounds.toBuilder().setNumbered(bounds.getLast()).build()
                 : bounds;
@@ -130,7 +131,6 @@ public final class FeedOutbox {
     }
 
     private static void takeReport(Transaction tx, FeedBounds.Builder bounds, ReadFeed request) {
-        long waited = waiting(bounds.build());
         Set<EventName> unsent = Set.copyOf(request.getUnsentList());
         while (bounds.getGone() < Math.min(request.getSentThrough(), bounds.getNumbered())) {
             long number = bounds.getGone() + 1;
@@ -142,12 +142,10 @@ public final class FeedOutbox {
         }
         request.getResentList().forEach(sent -> SetAside.remove(tx, bounds, sent));
         if (Bookmark.unread(tx, bounds, request.getPosition()).isEmpty()) {
-            if (waiting(bounds.build()) < waited) {
-                Bookmark.advance(tx, bounds, request.getPosition());
-            }
+            Bookmark.advance(tx, bounds, request.getPosition());
         } else if (request.hasReadBack()) {
             takeReadBack(tx, bounds, request.getReadBack());
-            Bookmark.readBackTo(tx, request.getPosition(), request.getReadBack().getAtEnd());
+            Bookmark.readBackTo(tx, bounds, request.getPosition(), request.getReadBack());
         }
     }
 
@@ -187,7 +185,7 @@ public final class FeedOutbox {
             return event;
         }
         bounds.setNumbered(number);
-        int sequence = ToldEvents.sequenceOf(tx, bounds, event);
+        int sequence = ToldEvents.sequenceOf(tx, bounds, event, Gaps.baseOf(bounds, number, event));
         if (sequence != event.getSequence()) {
             event = event.toBuilder().setSequence(sequence).build();
             Tables.FEED_EVENTS.put(tx, Bytes.of(number), event);

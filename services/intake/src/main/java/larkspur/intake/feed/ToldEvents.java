@@ -49,22 +49,24 @@ final class ToldEvents {
         }
     }
 
-    /** Call it once for each of an order's events, in their order. */
-    static int sequenceOf(Transaction tx, FeedBounds.Builder bounds, FeedEvent event) {
+    /** Call it once for each of an order's events, in their order. The sequence is above {@code base}. */
+    static int sequenceOf(Transaction tx, FeedBounds.Builder bounds, FeedEvent event, int base) {
+        int own = base + event.getSequence();
         if (bounds.getToldOrders() == 0) {
-            return event.getSequence();
+            return own;
         }
         ByteString key = PREFIX.concat(event.getOrder());
         FeedNote before = Tables.FEED_NOTES.get(tx, key);
         if (before == null) {
-            return event.getSequence();
+            return own;
         }
         FeedNote.Builder note = before.toBuilder();
         int sequence = ALREADY;
         if (before.getEventsList().stream().anyMatch(told -> covers(told, event))) {
             note.setShift(note.getShift() - 1);
         } else {
-            sequence = Math.max(highest(before.getEventsList()) + 1, event.getSequence() + note.getShift());
+            int highest = highest(before.getEventsList());
+            sequence = highest < base ? own : Math.max(highest + 1, event.getSequence() + note.getShift());
             note.setShift(sequence - event.getSequence()).addEvents(outline(event, sequence));
         }
         if (isLast(event)) {
