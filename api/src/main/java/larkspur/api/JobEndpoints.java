@@ -128,6 +128,11 @@ final class JobEndpoints {
         WholeJob.gather(shards, Request.newBuilder().setReadJobs(spec.getId()), (found, heard) -> {
             if (found.stream().anyMatch(job -> job.differsFrom(spec) || job.hasPart(Job.State.STOPPED))) {
                 answerStart(call, spec, found, heard);
+            } else if (found.isEmpty() && !heard.complete() && preview.isEmpty()) {
+                // Only a silent shard could say since when the job has run, and so which letters it may take.
+                call.fail(heard.incomplete(
+                                "this request has started nothing. Send it again, with the same Idempotency-Key")
+                        .with("location", path + "/" + spec.getId()));
             } else {
                 startEverywhere(
                         call,

@@ -74,6 +74,18 @@ class JobsTest {
     }
 
     @Test
+    void aResendStartsNothingWhileOnlySilentShardsKnowSinceWhenItsJobHasRun() {
+        startWithoutShardOne();
+        rig.cluster.down.addAll(List.of(0, 2));
+        assertProblem(rig.post("/v1/replays", KEYED, PAYMENT), 503, "unavailable");
+        assertThat(parts.get(1)).isEmpty();
+
+        rig.cluster.down.remove(Integer.valueOf(0));
+        assertProblem(rig.post("/v1/replays", KEYED, PAYMENT), 503, "unavailable");
+        assertThat(parts.get(1)).hasSize(1);
+    }
+
+    @Test
     void aResendDoesNotReviveAStoppedJob() {
         String location = startWithoutShardOne();
         rig.cluster.down.add(2);
@@ -190,8 +202,15 @@ class JobsTest {
     }
 
     private String startWithoutShardOne() {
-        rig.cluster.down.add(1);
+        // It goes down once it has said that it has no such job.
+        rig.cluster.reply((shard, request) -> {
+            if (shard == 1) {
+                rig.cluster.down.add(1);
+            }
+            return answer(shard, request);
+        });
         HttpResponse response = rig.post("/v1/replays", KEYED, PAYMENT);
+        keepJobs();
         assertProblem(response, 503, "unavailable");
         rig.cluster.down.clear();
         return response.headers().get("location");

@@ -59,6 +59,17 @@ class BulkJobsTest {
     }
 
     @Test
+    void aShardThatStartsLateTellsWhenTheJobBegan() {
+        long began = bench.wallMillis;
+        bench.wallMillis += 60_000;
+        park("later", 1);
+
+        bench.ask(start.setJobStartedAt(began));
+
+        assertThat(finish()).extracting(Job::getStartedAt, Job::getDone).containsExactly(began, 0L);
+    }
+
+    @Test
     void dismissesNoLetterThatItDidNotMatch() {
         bench.place("key");
         bench.payment.answer("authorized");

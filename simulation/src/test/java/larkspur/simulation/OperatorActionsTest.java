@@ -13,6 +13,7 @@ import larkspur.client.ApiRequests;
 import larkspur.load.Requests;
 import larkspur.platform.Buckets;
 import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedProcess;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,7 +83,7 @@ class OperatorActionsTest {
         idle(5);
         List<Integer> away = killShardZero();
         for (int later = 0; later < 100; later++) {
-            post("/v1/replays", "{}", "later-" + later);
+            send(HttpRequest.post("/v1/replays", Requests.bearer(Fleet.OPERATOR_KEY), "{}".getBytes(UTF_8)));
         }
         revive(away);
         List<String> later = stickOneInEachShard();
@@ -201,16 +202,44 @@ class OperatorActionsTest {
         IntStream.range(0, NODES).forEach(node -> world.fleet.stepClock(node, -1));
     }
 
-    /** Returns the job's path. */
+    /** Returns the job's path. The shard says that it has no such job, and is down before it hears of its start. */
     private String startWithoutShardZero() {
-        List<Integer> away = killShardZero();
-        HttpResponse half = post("/v1/cancellations", "{}", "k");
+        List<Integer> away = majorityOfShardZero();
+        // The start waits for this leader's answer.
+        SimulatedProcess slow = world.fleet
+                .cluster()
+                .process(get("/v1/topology")
+                        .get("shards")
+                        .valueStream()
+                        .map(shard -> shard.get("nodes")
+                                .valueStream()
+                                .map(JsonNode::asInt)
+                                .toList())
+                        .filter(nodes ->
+                                !nodes.containsAll(away) && !away.contains(nodes.getFirst()) && nodes.getFirst() != via)
+                        .findFirst()
+                        .orElseThrow()
+                        .getFirst());
+        slow.pause();
+        HeldRequest start = new HeldRequest(world, via, posting("/v1/cancellations", "{}", "k")).arrive();
+        world.simulation.runFor(Duration.ofMillis(100));
+        away.forEach(world.fleet.cluster()::kill);
+        slow.resume();
+        HttpResponse half = start.awaitResponse(LONG);
         assertThat(half.status()).isEqualTo(503);
         revive(away);
         return String.valueOf(half.headers().get("location"));
     }
 
     private List<Integer> killShardZero() {
+        List<Integer> away = majorityOfShardZero();
+        away.forEach(world.fleet.cluster()::kill);
+        idle(5);
+        return away;
+    }
+
+    /** Requests go through another node from now on. */
+    private List<Integer> majorityOfShardZero() {
         List<Integer> away = get("/v1/topology")
                 .at("/shards/0/nodes")
                 .valueStream()
@@ -221,8 +250,6 @@ class OperatorActionsTest {
                 .filter(node -> !away.contains(node))
                 .findFirst()
                 .orElseThrow();
-        away.forEach(world.fleet.cluster()::kill);
-        idle(5);
         return away;
     }
 
@@ -261,8 +288,12 @@ class OperatorActionsTest {
     }
 
     private HttpResponse post(String target, String body, String key) {
-        return send(HttpRequest.post(
-                target, Requests.bearer(Fleet.OPERATOR_KEY).with("idempotency-key", key), body.getBytes(UTF_8)));
+        return send(posting(target, body, key));
+    }
+
+    private static HttpRequest posting(String target, String body, String key) {
+        return HttpRequest.post(
+                target, Requests.bearer(Fleet.OPERATOR_KEY).with("idempotency-key", key), body.getBytes(UTF_8));
     }
 
     private HttpResponse send(HttpRequest request) {

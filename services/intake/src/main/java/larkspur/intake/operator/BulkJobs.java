@@ -87,7 +87,8 @@ public final class BulkJobs {
                     .setParkedBy(request.getJobStartedAt())
                     .setJob(Job.newBuilder()
                             .setSpec(spec)
-                            .setStartedAt(tx.wallMillis())
+                            // A shard that starts later still may hear of the job from this one alone.
+                            .setStartedAt(request.getJobStartedAt() == 0 ? tx.wallMillis() : request.getJobStartedAt())
                             .setSequence(sequence)
                             .setMatched(stopped ? 0 : matched)
                             .setState(
