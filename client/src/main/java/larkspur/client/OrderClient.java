@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -108,7 +109,10 @@ public final class OrderClient implements AutoCloseable {
     /** A later version as soon as there is one, or the order as it is when the time is up. */
     public Order awaitChange(Order order, Duration timeout) {
         long startNanos = System.nanoTime();
-        Supplier<Duration> left = () -> timeout.minusNanos(System.nanoTime() - startNanos);
+        Duration bounded = bounded(timeout);
+        // An order that no request can name must throw here, and not on the loop that all calls share.
+        var _ = requests.awaitChange(order, Duration.ZERO);
+        Supplier<Duration> left = () -> bounded.minusNanos(System.nanoTime() - startNanos);
         // Each try waits only for what is left. The extra millisecond makes up for rounding.
         Supplier<Duration> wait = () -> Collections.min(
                 List.of(LONGEST_POLL, left.get().isPositive() ? left.get().plusMillis(1) : Duration.ZERO));
@@ -133,7 +137,7 @@ public final class OrderClient implements AutoCloseable {
         long startNanos = System.nanoTime();
         Order seen = order;
         while (!seen.isFinal()) {
-            Order now = awaitChange(seen, timeout.minusNanos(System.nanoTime() - startNanos));
+            Order now = awaitChange(seen, bounded(timeout).minusNanos(System.nanoTime() - startNanos));
             if (now.version() == seen.version()) {
                 break;
             }
@@ -161,6 +165,11 @@ public final class OrderClient implements AutoCloseable {
             session = new Session(session.router::on);
         }
         return session;
+    }
+
+    /** The loop that all calls share computes with it, so no value may throw there. */
+    private static Duration bounded(Duration timeout) {
+        return Duration.ofNanos(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
     }
 
     private static Order order(Answer answer) {

@@ -6,10 +6,12 @@ import static larkspur.client.StubCluster.SECOND;
 import static larkspur.client.StubCluster.order;
 import static larkspur.client.StubCluster.problem;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -318,6 +320,19 @@ class OrderClientTest {
 
         assertThat(client.awaitFinal(placed, Duration.ofSeconds(20), _ -> {}).isFinal())
                 .isTrue();
+    }
+
+    @Test
+    void aWaitWithoutALimitOrWithNoneFailsNoOtherCall() {
+        answer(order(202, 1, "pending"), order(200, 2, "confirmed"));
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+        Session shared = client.session();
+
+        assertThatNullPointerException().isThrownBy(() -> client.awaitChange(placed, null));
+        assertThat(client.awaitFinal(placed, ChronoUnit.FOREVER.getDuration(), _ -> {})
+                        .isFinal())
+                .isTrue();
+        assertThat(shared.hasEnded()).isFalse();
     }
 
     @Test
