@@ -52,12 +52,20 @@ record Roll(JsonNode json) {
         }
         // Another node's map may be older, and not yet show the drain.
         long since = read(api).moves().version();
-        return follow(
+        Roll drained = follow(
                 api,
                 roll -> nodes.stream().allMatch(node -> roll.isDrained(node, since)),
                 roll -> "Replicas left: "
                         + Table.few(nodes.stream().map(id -> "%,d on node %d".formatted(roll.holds(id), id))),
                 out);
+        // It may even show an earlier drain, which was taken back. Only a command's answer has the directory's word.
+        for (int node : nodes) {
+            if (!act(api, node, "drain").path("state").asString().equals("drained")) {
+                Thread.sleep(BETWEEN_READS);
+                return drain(api, nodes, out);
+            }
+        }
+        return drained;
     }
 
     int size() {

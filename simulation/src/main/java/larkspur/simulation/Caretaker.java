@@ -31,7 +31,7 @@ final class Caretaker {
     enum Wish {
         ACTIVE,
         DRAINED,
-        /** Drained, and then switched off as soon as a node says that it may be. */
+        /** Drained, and then switched off as soon as the answer to a drain says that it may be. */
         SWITCHED_OFF,
         /** It is destroyed, and nothing is done about that unless the cluster can't go on by itself. */
         FORGOTTEN,
@@ -157,10 +157,9 @@ final class Caretaker {
                     act(node, Topology.Action.DRAIN, through);
                 } else if (wishFor(node) == Wish.SWITCHED_OFF
                         && fleet.isInService(node)
-                        && isDrained(node, state, through)) {
-                    story.tell("node " + node + " is drained, and is switched off");
-                    story.count("nodes switched off", 1);
-                    fleet.retire(node);
+                        && state == Topology.State.DRAINED) {
+                    // An old map may show an earlier drain. Like `nodes drain`, it goes by the answer to a command.
+                    act(node, Topology.Action.DRAIN, through);
                 } else if (lacksRoomFor(node)) {
                     addLike(fleet.profile(node));
                 }
@@ -195,13 +194,12 @@ final class Caretaker {
                                 < Layout.COPIES);
     }
 
-    /** An old map may show an earlier drain, which was then called off. */
-    private boolean isDrained(int node, Topology.State state, int through) {
-        return state == Topology.State.DRAINED
-                && fleet.map(through)
-                        .seats()
-                        .get(node)
-                        .equals(fleet.newestMap().seats().get(node));
+    private void switchOff(int node) {
+        if (wishFor(node) == Wish.SWITCHED_OFF && fleet.isInService(node)) {
+            story.tell("node " + node + " is drained, and is switched off");
+            story.count("nodes switched off", 1);
+            fleet.retire(node);
+        }
     }
 
     private boolean isWaitedFor(int node) {
@@ -234,6 +232,16 @@ final class Caretaker {
                     answered.run();
                     story.tell(action + " of node " + node + ": " + result);
                     story.count(action + " answered " + result.getClass().getSimpleName(), 1);
+                    if (result instanceof Topology.Done
+                            && fleet.node(through)
+                                            .cluster()
+                                            .topology()
+                                            .nodes()
+                                            .get(node)
+                                            .state()
+                                    == Topology.State.DRAINED) {
+                        loop.execute(() -> switchOff(node));
+                    }
                     boolean hopeless =
                             result instanceof Topology.NoAnswer && wish == Wish.GONE && isDirectoryLongLeaderless();
                     if ((result instanceof Topology.Refused || hopeless) && wishFor(node) == wish) {
