@@ -7,11 +7,13 @@ import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
@@ -32,9 +34,6 @@ final class NodeMetrics {
     private static final Request READ_BACKLOG =
             Request.newBuilder().setReadBacklog(true).build();
 
-    private static final Request TAKE_COUNTS =
-            Request.newBuilder().setTakeCounts(true).build();
-
     private static final Request COUNT_DEAD_LETTERS = Request.newBuilder()
             .setCountDeadLetters(DeadLetterFilter.getDefaultInstance())
             .build();
@@ -48,6 +47,8 @@ final class NodeMetrics {
     private final Cluster cluster;
     private final MeterRegistry registry;
     private final Map<Series, Double> values = new HashMap<>();
+    private final long process = new SecureRandom().nextLong();
+    private final Map<Integer, OrderCounters> counters = new HashMap<>();
     private final OutageLog outages = new OutageLog();
 
     NodeMetrics(NettyLoop loop, Cluster cluster, MeterRegistry registry) {
@@ -79,12 +80,13 @@ final class NodeMetrics {
         cluster.report(cluster.self(), report -> report.ifPresent(this::show));
         for (int shard = 0; shard < cluster.shards(); shard++) {
             Tags tags = Tags.of("shard", Integer.toString(shard));
-            if (cluster.nodesOf(shard).getFirst() == cluster.self()) {
+            boolean leading = cluster.nodesOf(shard).getFirst() == cluster.self();
+            counters.computeIfAbsent(shard, this::countersOf).sample(leading);
+            if (leading) {
                 ask(shard, READ_BACKLOG, reply -> {
                     show(tags, reply.getBacklog());
                     show(tags, reply.getFeedBacklog());
                 });
-                ask(shard, TAKE_COUNTS, reply -> count(reply.getBacklog()));
                 ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));
             } else if (values.containsKey(new Series("backlog.limit", tags))) {
                 show(tags, Backlog.getDefaultInstance());
@@ -96,17 +98,22 @@ final class NodeMetrics {
     }
 
     private void ask(int shard, Request request, Consumer<Reply> then) {
-        cluster.ask(shard, request, Duration.ZERO, outcome -> {
-            if (outcome instanceof Cluster.Answered answered) {
-                then.accept(answered.reply());
-            }
-        });
+        tryAsking(shard, request, answer -> answer.ifPresent(then));
     }
 
-    /** A shard's own totals would jump as its leader moves, so a node adds up what it has been handed. */
-    private void count(Backlog handed) {
-        registry.counter("larkspur.orders.accepted").increment((double) handed.getAccepted());
-        registry.counter("larkspur.orders.settled").increment((double) handed.getSettled());
+    private void tryAsking(int shard, Request request, Consumer<Optional<Reply>> then) {
+        cluster.ask(
+                shard,
+                request,
+                Duration.ZERO,
+                outcome -> then.accept(
+                        outcome instanceof Cluster.Answered answered
+                                ? Optional.of(answered.reply())
+                                : Optional.empty()));
+    }
+
+    private OrderCounters countersOf(int shard) {
+        return new OrderCounters(process, registry, (request, then) -> tryAsking(shard, request, then));
     }
 
     private void show(NodeReport report) {

@@ -193,7 +193,7 @@ public final class Intake implements Answerer<Request, Reply> {
                                 .withRefusals(tx, backlogs.report(tx))
                                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
                         .setFeedBacklog(FeedOutbox.backlog(tx));
-            case TAKE_COUNTS -> Reply.newBuilder().setBacklog(Backlogs.takeUncounted(tx));
+            case TAKE_COUNTS -> Reply.newBuilder().setCounts(Backlogs.takeUncounted(tx, request.getTakeCounts()));
             case READ_FEED -> {
                 storefront.turnFeed(tx);
                 yield Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));

@@ -1,8 +1,12 @@
 package larkspur.intake.backlog;
 
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import larkspur.events.v1.Step;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.OrderCounts;
 import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Transaction;
@@ -28,6 +32,9 @@ public final class Backlogs {
         FINISHING,
         FINISHED
     }
+
+    /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
+    private static final int EARLIER_TAKERS = 3;
 
     private final long clusterLimit;
     private final int shards;
@@ -131,18 +138,31 @@ public final class Backlogs {
         }
     }
 
-    /** Each order is handed to one node's metrics, whichever leads by then. */
-    public static Backlog.Builder takeUncounted(Transaction tx) {
+    /**
+     * Each order is handed to one process's metrics, whichever leads by then. A process that has not counted all that it was
+     * handed is told that again and gets no more, so no answer that is lost takes a count with it.
+     */
+    public static OrderCounts takeUncounted(Transaction tx, OrderCounts counted) {
         Totals totals = totals(tx);
-        if (totals.getUncountedAccepted() + totals.getUncountedSettled() > 0) {
-            Tables.TOTALS.set(
-                    tx,
-                    totals.toBuilder()
-                            .clearUncountedAccepted()
-                            .clearUncountedSettled()
-                            .build());
+        Map<Boolean, List<OrderCounts>> isOwn = totals.getHandedList().stream()
+                .collect(Collectors.partitioningBy(each -> each.getProcess() == counted.getProcess()));
+        OrderCounts before =
+                isOwn.getOrDefault(true, List.of()).stream().findFirst().orElse(counted);
+        if (!before.equals(counted) || totals.getUncountedAccepted() + totals.getUncountedSettled() == 0) {
+            return before;
         }
-        return Backlog.newBuilder().setAccepted(totals.getUncountedAccepted()).setSettled(totals.getUncountedSettled());
+        OrderCounts handed = before.toBuilder()
+                .setAccepted(before.getAccepted() + totals.getUncountedAccepted())
+                .setSettled(before.getSettled() + totals.getUncountedSettled())
+                .build();
+        Totals.Builder next = totals.toBuilder()
+                .clearUncountedAccepted()
+                .clearUncountedSettled()
+                .clearHanded()
+                .addHanded(handed);
+        isOwn.getOrDefault(false, List.of()).stream().limit(EARLIER_TAKERS).forEach(next::addHanded);
+        Tables.TOTALS.set(tx, next.build());
+        return handed;
     }
 
     private static boolean isSettled(Tally tally) {

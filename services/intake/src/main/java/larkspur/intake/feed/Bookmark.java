@@ -59,7 +59,8 @@ final class Bookmark {
                 .forEach((partition, offset) ->
                         position.putOffsets(partition, Math.max(offset, position.getOffsetsOrDefault(partition, 0))));
         if (bounds.getOn() && !position.build().equals(mark.getPosition())) {
-            Tables.FEED_NOTES.put(tx, KEY, mark.toBuilder().setPosition(position).build());
+            Tables.FEED_NOTES.put(
+                    tx, KEY, mark.toBuilder().setPosition(position).build());
             bounds.setRememberedUntil(tx.wallMillis());
         }
     }
