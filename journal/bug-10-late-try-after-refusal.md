@@ -28,6 +28,9 @@ still open on the client, so a refusal is `Undecided` while there is one.
 caller to send after a refusal. No node can take one and drop the other. `LateRequestTest` has it as expected to fail. A request that the leader had
 begun before its caller left also still commits, but then no refusal follows, since the key exists.
 
+A second model read that argument for holes, and found none. Refusing a key's first few tries without a token only moves the problem, since some try must be taken in the end, and the held one may be that.
+Refusing all of them, or redirecting to a URL with the token, proves that the sender is there, but stops every caller that retries as release 0.2.0 told it to and follows no redirect.
+
 **Tests.** `LateRequestTest` (8 of its cases failed with the fence, the pause and the hang-up switched off), and `OrderClientTest`. `verify` and the
 simulation no longer excuse an order that a given-up try made after a refusal, and the simulation's shoppers carry tokens.
 

@@ -15,7 +15,11 @@ accept it, it is a second order in one case. If they don't, a new order is refus
 | Archive each key's digest, and ask the archive for every new order | The archive's outage stops the sale, and every accept waits for a bucket |
 | The same, with a Bloom filter of all keys on the nodes | At 10 bits a key it grows by 324 MB a day at 3,000 orders a second, and 1% of new orders are still refused in an outage |
 | Ask the archive only while it is up | The second charge then depends on an outage, which a client can see even less than a window |
+| Accept every order, and ask the archive before its authorization | The key still names two orders, though only one is charged. No order settles while the archive is down, and each costs a read of a bucket |
+| Ask only for customers who have expired keys | That is bounded, but after a week it is every returning customer |
 | Refuse keys that are too old | A key carries no time, and today's clients choose any text |
+
+A second model read the argument for holes. It added the two rows before the last, and found none.
 
 The default, with no archive, gives up the bound and keeps every key. With an archive the window is stated. `ClientKeysTest.aKeyLastsForAsLongAsItsOrderCanBeRead`
 is expected to fail, and the README lists the issue.
