@@ -23,12 +23,28 @@
 - Seed 500731 seemed to show a cancelled order that was charged. The judge was wrong: it took a void that payment had sent before the cancellation for the cancellation's mark. The real mark had hung, which is the case that no
   restore can bring back. Both judges now tell the two voids apart by their keys.
 
+## The second pass
+
+| What was let through | Now | Test |
+|---|---|---|
+| Both judges held nothing that was said between a copy and its restore against the ledgers | Each also judges the run as it stood at every restore | `test_restores.py`, `EvidenceTest` |
+| One forgotten replay excused any number of holds, and hid two live ones behind them | It explains one. A hold also needs its replay by the time of the next read, and not only by the end | `BrokenPromisesTest` |
+| A reason 15 s late, at payment only | 13 s at any step: the 10 s after which an order must read `delayed`, and the 3 s that status may trail | The same |
+| Any attempt of 1 or more | It must fit the back-off, and the budget | The same |
+| `stuck` after half of the budget. `chaos` and `demo` did not judge the budget | After all but 3 s of it. Both pass it to `verify` | The same |
+| `hold_expired` after a quarter of a hold's life, or within an hour of its end | Only within the manual's margin, and 2 s | `UncertainPaymentTest`, `test_holds.py` |
+| One drained or gone node that was switched off ended the check of `charge: unknown` | Such a node is left out. A run in which only those nodes restarted can so fail wrongly | `VerifyCommandTest` |
+| The outside check let `replays` rise by any amount after a refused capture, and let an order leave `stuck` uncounted after a restore | One for each refusal or decline, never more than were asked for, and the second excuse is gone | `test_judge.py`, `test_restores.py` |
+| It took any number of 503s, and didn't time the return from a fault that left no majority | `unavailable` needs a fault, and must end 3 s after it | `test_judge.py` |
+| It judged a hold's end by when a booking arrived | By when it executed | `test_holds.py` |
+| The simulation's operator looked at the newest map before it switched a drained node off | It does what `nodes drain` does. That look had hidden [a bug in the command](bug-drain-ends-at-an-old-map.md) | The seeds |
+
 ## What the judges still let through
 
-- A version that falls, in seeds with clock steps, where it is counted. Orders that a restore lost, and cancellations that reached no provider before it, are counted too.
-- A second hold after a replay that a restore forgot (`Excuses`).
-- `verify` judges the retry budget only when it is told it, allows a reason to be 15 s late, and judges neither poison, failover nor the feed. It does not hold `delayed` against the nodes' faults.
-- The outside check skips its limits on time for faults that leave no majority, and takes any number of 503s for reads.
-- The simulation's operator declares a node gone only when that is safe, and switches a drained node off only after it has seen the newest map.
+- Orders that a restore lost, and cancellations that reached no provider before it, are only counted. The README lists both.
+- A forgotten job explains a hold of any order, since a job names none. A read before the restore that shows no such replay now contradicts it.
+- `verify` judges the retry budget only when it is told it, since a cluster's budget may have changed since a history. It can't know when a node was paused or cut off, so it
+  can't hold a reason to 3 s, or `delayed` against a fault. The outside check does both, in its outages. `verify` judges neither poison, failover nor the feed.
+- The outside check does not time a fault while it leaves no majority, for which nothing is promised.
 
 **Cost.** `verify` reads each node's `/metrics` once, and says so if it can't.

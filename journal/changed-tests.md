@@ -199,3 +199,13 @@ cancellation's mark. In seed 7000602 no provider had heard of the cancellation, 
 
 `IdentityTest.drainedFoundersThatCanNotReadTheirMaps…` relied on the running cluster never calling the founders, which [it now does](bug-two-clusters-after-a-restore.md). It makes the same
 assertions with the other nodes stopped, and again requires the founders to take no part once those are back. Two cases of `StartingIT` replace `up`'s new warm-up in a command, and not its old one.
+
+## Stricter judges, and the feed's jumps
+
+Bug 17's file lists what became stricter. `StartingIT` again requires the last start's settings, now by one's value. Nobody else has read these:
+
+| Change | Why |
+|---|---|
+| The simulation's `Topic` takes a jump in an order's numbers, only in a script that says so | The fix for a topic that has lost records is such a jump. Every other script still fails on one |
+| Two stories in `BrokenPromisesTest` expect P10 too, one in `VerifyCommandTest` reads `delayed`, and the restored story in `test_restores.py` counts its replay | They were written for laxer judges, and showed what no cluster may |
+| `JobsTest` and `OperatorActionsTest` lose their shard between the look for a job and its start, where it was down for both | [A keyed start now needs that look](bug-late-shard-takes-later-letters.md). The assertions are the same. The hundred jobs that a shard misses now have no keys |

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from .broker import fetch_jars
 from .cluster import LAUNCHER
+from .judge import examine_the_forgotten
 from .judge.evidence import Evidence
 from .judge.restores import without_the_forgotten
 from .judge.verdicts import PROMISES
@@ -65,8 +66,11 @@ def run_trial(scenario: Scenario, port: int, options: argparse.Namespace) -> Out
             folder.mkdir(parents=True)
             trial = conduct(scenario, folder, port, options.seed, options.larkspur)
             asyncio.run(asyncio.wait_for(trial, TRIAL_LIMIT_S))
-        record = without_the_forgotten(Record.of(read_facts(folder), read_ledgers(folder)))
-        outcome = outcome_of(folder, record, examine_and_count(Evidence(record)))
+        whole = Record.of(read_facts(folder), read_ledgers(folder))
+        record = without_the_forgotten(whole)
+        verdicts = examine_and_count(Evidence(record))
+        examine_the_forgotten(whole, verdicts)
+        outcome = outcome_of(folder, record, verdicts)
     except Exception:
         print(f"{scenario.name}: DID NOT FINISH\n{traceback.format_exc()}", file=sys.stderr)
         return None

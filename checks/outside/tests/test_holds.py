@@ -29,6 +29,18 @@ class HoldsTest(unittest.TestCase):
         record.ledger[0] = record.ledger[0]._replace(expires=2.15)
         self.assertEqual(["book on an expired hold"], [s.splitlines()[0] for s in judge(record).stories["D16"]])
 
+    def test_a_booking_that_executes_after_the_end_is_caught_though_it_arrived_in_time(self) -> None:
+        record = honest_record()
+        record.ledger[0] = record.ledger[0]._replace(expires=2.15)
+        record.ledger[2] = record.ledger[2]._replace(received=2.12)
+        self.assertIn("D16", judge(record).broken)
+
+    def test_a_hold_is_not_given_up_before_its_margin(self) -> None:
+        for at, false in ((12, True), (15, False)):
+            record = renewed_record()
+            record.calls.append(read(at, "slow", **STUCK | {"reason": "hold_expired"}))
+            self.assertEqual(false, "D16" in judge(record).broken)
+
     def test_a_false_expiry_is_caught(self) -> None:
         record = honest_record()
         record.calls.append(read(33, "slow", **STUCK | {"version": 5, "reason": "hold_expired"}))

@@ -41,6 +41,8 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("P12", "denies", [entry("slow", "authorize", 12), entry("slow", "void", 41.5, undone=[120])]),
     ("P13", "an acknowledged cancel", [call("cancel", 33, view("slow", **STUCK), order="slow")]),
     ("P13", "an acknowledged replay", [call("replay", 33, view("slow", **STUCK), order="slow")]),
+    ("P13", "more replays", [read(41.5, "slow", version=6, status="replaying", replays=2)]),
+    ("D5", "unavailable with no", [call("read", 8, order="good", status=503, code="unavailable")]),
     ("P13", "nobody asked", [read(40.5, "slow", version=5, status="replaying", replays=1)]),
     ("P13", "a letter was left", [Letter(8, 8.1, "payment", "ada", "good", "payment_unavailable")]),
     ("P13", "a letter was left", [Letter(8, 8.1, "payment", "ada", "good", "processing_error")]),
@@ -98,15 +100,15 @@ class JudgeTest(unittest.TestCase):
         self.assertEqual({}, judge(honest_record()).stories)
 
     def test_only_a_refused_capture_lets_a_confirmed_order_count_a_replay(self) -> None:
-        for refused in (True, False):
-            with self.subTest(refused=refused):
+        for refused, replays in ((True, 1), (False, 1), (True, 2)):
+            with self.subTest(refused=refused, replays=replays):
                 record = honest_record()
                 record.calls = [call for call in record.calls if call.kind != "audit" and call.order != "good"]
                 record.calls.append(read(2.35, "good", **CONFIRMED | {"version": 5, "charge": "charging"}))
-                record.calls.append(read(4, "good", **CONFIRMED | {"replays": 1}))
+                record.calls.append(read(4, "good", **CONFIRMED | {"replays": replays}))
                 if refused:
                     record.ledger.append(entry("good", "capture", 2.4, executed=False, result="no_hold"))
-                self.assertEqual(refused, "P6" not in judge(record).stories)
+                self.assertEqual(refused and replays == 1, "P6" not in judge(record).stories)
 
     def test_an_older_answer_to_an_overlapping_read_passes(self) -> None:
         record = honest_record()

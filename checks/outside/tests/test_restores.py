@@ -5,13 +5,16 @@ The copy is taken while `slow` is stuck. A forgotten replay then has it confirme
 
 import unittest
 
+from outside.judge import examine_the_forgotten
 from outside.judge.restores import without_the_forgotten
+from outside.judge.verdicts import Verdicts
 from outside.record import Fault, Record, Restore, Stock
 
 from .story import CONFIRMED, STUCK, call, entry, honest_record, read, view
 from .test_judge import judge
 
 UNCHECKED = STUCK | {"version": 10, "hold": "unknown", "charge": "unknown"}
+RETRACED = CONFIRMED | {"version": 11, "replays": 1}
 
 
 def restored_record() -> Record:
@@ -19,7 +22,7 @@ def restored_record() -> Record:
     record.restores.append(Restore(40.5, 50))
     record.faults.append(Fault("all nodes restored", 49, 55, True, leaves_majority=False, restarts_all=True))
     record.calls += [read(47, "slow", replays=1, **CONFIRMED), read(52, "slow", **UNCHECKED)]
-    next(each for each in record.calls if each.kind == "audit").views[0] = view("slow", **CONFIRMED | {"version": 11})
+    next(each for each in record.calls if each.kind == "audit").views[0] = view("slow", **RETRACED)
     return record
 
 
@@ -31,6 +34,19 @@ def broken(record: Record) -> set[str]:
 class RestoreTest(unittest.TestCase):
     def test_an_order_may_go_back_to_its_copy_and_claim_nothing(self) -> None:
         self.assertEqual(set(), broken(restored_record()))
+
+    def test_a_forgotten_replay_is_counted_again_when_its_order_leaves_stuck(self) -> None:
+        record = restored_record()
+        audit = next(each for each in record.calls if each.kind == "audit")
+        audit.views[0] = audit.views[0]._replace(replays=0)
+        self.assertIn("P6", broken(record))
+
+    def test_a_forgotten_answer_had_to_be_true(self) -> None:
+        for charge, expected in (("charged", set()), ("uncharged", {"P6", "P15"})):
+            record, verdicts = restored_record(), Verdicts()
+            record.calls.append(read(48, "slow", replays=1, **CONFIRMED | {"version": 10, "charge": charge}))
+            examine_the_forgotten(record, verdicts)
+            self.assertEqual(expected, set(verdicts.broken))
 
     def test_an_order_accepted_after_the_copy_may_be_lost_with_its_goods(self) -> None:
         record = restored_record()

@@ -6,9 +6,17 @@
 from ..record import Record
 from . import answers, effects, feed, holds, outages, service
 from .evidence import Evidence
+from .restores import cut_short
 from .verdicts import Verdicts
 
 CHECKS = (*answers.CHECKS, *effects.CHECKS, *feed.CHECKS, *holds.CHECKS, *outages.CHECKS, *service.CHECKS)
+NEEDING_NO_AUDIT = (
+    answers.status_moves_forward,
+    answers.one_key_makes_one_order,
+    answers.orders_are_as_sent,
+    effects.status_is_honest,
+    effects.calls_are_as_ordered,
+)
 CONCLUSIONS = (*effects.CONCLUSIONS, *outages.CONCLUSIONS, *service.CONCLUSIONS)
 
 
@@ -19,6 +27,13 @@ def examine(evidence: Evidence) -> Verdicts:
     for probe in evidence.record.probes:
         verdicts.expect(*probe)
     return verdicts
+
+
+def examine_the_forgotten(record: Record, verdicts: Verdicts) -> None:
+    """What was said between a copy and its restore had to be true at the time."""
+    for evidence in map(Evidence, cut_short(record)):
+        for check in NEEDING_NO_AUDIT:
+            check(evidence, verdicts)
 
 
 def conclude(record: Record, verdicts: Verdicts) -> Verdicts:

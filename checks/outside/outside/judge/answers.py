@@ -1,10 +1,11 @@
 """Promises that the answers keep among themselves, whatever the ledgers say."""
 
 import math
+from bisect import bisect_left
 
 from ..record import FINAL, Call, View, digest, total
-from .evidence import Evidence, Sighting, group
-from .limits import STATUS_LAG_S
+from .evidence import Evidence, Order, Sighting, group
+from .limits import RETURN_S, STALL_LIMIT_S, STATUS_LAG_S
 from .verdicts import Verdicts
 
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
@@ -39,13 +40,12 @@ def nothing_is_lost(evidence: Evidence, verdicts: Verdicts) -> None:
 
 def status_moves_forward(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
-        replayed = bool(evidence.forgotten_requests("replay", order))
         first_of_state: dict[View, Sighting] = {}
         first_of_version: dict[int, Sighting] = {}
         for later in order.sightings:
             for earlier in first_of_state.values():
                 if earlier.end < later.start:
-                    follows = _may_follow(earlier.view, later.view, replayed, order.first("no_hold") < later.end)
+                    follows = _may_follow(earlier.view, later.view, _failed_charges(order, later.end))
                     verdicts.expect("P6", follows, "went back", earlier, later)
             twin = first_of_version.setdefault(later.view.version, later)
             if twin is not later:
@@ -53,12 +53,18 @@ def status_moves_forward(evidence: Evidence, verdicts: Verdicts) -> None:
             first_of_state.setdefault(later.view, later)
 
 
+def _failed_charges(order: Order, until: float) -> int:
+    """Each refused capture allows one replay, and so does each decline that such a replay meets."""
+    since = order.first("no_hold")
+    return sum(since <= entry.at < until and entry.result in ("no_hold", "declined") for entry in order.entries)
+
+
 def _charge_may_follow(a: str, b: str) -> bool:
     """`unknown` claims nothing, and the states on either side of it are still compared with each other."""
     return a != "charged" if b == "unknown" else a == "unknown" or CHARGES[a] <= CHARGES[b]
 
 
-def _may_follow(a: View, b: View, replay_forgotten: bool, capture_refused: bool) -> bool:
+def _may_follow(a: View, b: View, failed_charges: int) -> bool:
     charged_again = (a.charge, b.charge) == ("failed", "charging") and b.replays > a.replays
     if b.version < a.version or not (charged_again or _charge_may_follow(a.charge, b.charge)):
         return False
@@ -66,10 +72,10 @@ def _may_follow(a: View, b: View, replay_forgotten: bool, capture_refused: bool)
         return False
     if a.status in FINAL:
         may_have_failed = a.charge == "failed" or (a.charge != "charged" and b.version > a.version + 1)
-        capture_replayed = a.status == "confirmed" and may_have_failed and capture_refused
-        return (b.status, b.reason) == (a.status, a.reason) and (b.replays == a.replays or capture_replayed)
+        most_replays = failed_charges if a.status == "confirmed" and may_have_failed else 0
+        return (b.status, b.reason) == (a.status, a.reason) and b.replays - a.replays <= most_replays
     if a.status == "stuck" and b.status not in ("stuck", "cancelled"):
-        return b.status != "pending" and (b.replays > a.replays or replay_forgotten)
+        return b.status != "pending" and b.replays > a.replays
     return b.status != "pending" or a.status == "pending"
 
 
@@ -154,7 +160,11 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
         if order.audited and (order.audited.replays or order.audited.status in ("stuck", "cancelled")):
             verdicts.expect("P13", order.audited.status != "stuck", "stuck at the end", order.audited)
+            asked = evidence.replays_asked(order)
             for seen in order.sightings:
+                if seen.view.replays > 1:
+                    most = sum(call.start < seen.end for call in asked)
+                    verdicts.expect("P13", seen.view.replays <= most, "more replays than were asked for", most, seen)
                 for verb, done in (("replay", seen.view.replays), ("cancel", seen.view.status == "cancelled")):
                     if done:
                         verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)
@@ -194,6 +204,21 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
             verdicts.expect("D5", restarted and barred, f"{call.code} with no restart of all or no such verdict", call)
 
 
+def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
+    """This also times the return from a fault that left no majority."""
+    faults = evidence.record.faults
+    cold_at = min((fault.start for fault in faults if fault.restarts_all), default=math.inf)
+    # After a restart of all nodes, an answer may need a provider.
+    causes = [fault for fault in faults if fault.on_nodes or fault.name == "archive away"]
+    troubles = sorted(entry.received for entry in evidence.record.ledger if entry.fault and entry.received > cold_at)
+    for call in evidence.record.calls:
+        if call.code == "unavailable":
+            since = call.start - STALL_LIMIT_S
+            caused = any(fault.start < call.end and since < fault.end for fault in causes)
+            caused = caused or bisect_left(troubles, call.start - RETURN_S) < bisect_left(troubles, call.end)
+            verdicts.expect("D5", caused, "unavailable with no fault to explain it", call)
+
+
 CHECKS = (
     nothing_is_lost,
     status_moves_forward,
@@ -204,4 +229,5 @@ CHECKS = (
     letters_are_needed,
     waits_end_in_time,
     answers_are_documented,
+    unavailable_has_a_cause,
 )

@@ -91,6 +91,8 @@ def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator
     if view.hold == "none":
         replayed_since = order.audited and order.audited.replays > view.replays
         replayed_since = replayed_since or any(c.end > seen.start for c in evidence.forgotten_requests("replay", order))
+        if not order.audited:
+            replayed_since = any(call.end > seen.start for call in evidence.replays_asked(order))
         at_rest = view.status in ("stuck", *FINAL) and not replayed_since
         for hold in order.effects["authorize"]:
             if hold.until > seen.end + slack_s and (at_rest or hold.entry.at < before):

@@ -97,6 +97,11 @@ class Evidence:
         alone = min((call.start for call in self._requests.get((verb, order.id), [])), default=math.inf)
         return min(alone, self._first_replay_all) if verb == "replay" else alone
 
+    def replays_asked(self, order: Order) -> list[Call]:
+        """The requests that may have replayed this order."""
+        jobs = (call for call in self.calls["replay_all"] if order.sent < call.end or order.sent == math.inf)
+        return [*self._requests.get(("replay", order.id), []), *jobs]
+
     def forgotten_requests(self, verb: str, order: Order) -> list[Call]:
         """The replays or cancellations of this order that a restore may have taken back."""
         calls = self._requests.get((verb, order.id), [])

@@ -15,4 +15,6 @@ LENDING_S = 3  # for the last loans to arrive
 READY_LIMIT_S = 60  # from a node's start until /readyz
 MOVE_LIMIT_S = 60
 TWINS_LIMIT_S = 30  # for one of two processes with one number to stop, with time for the second to start
-EXPIRING_S = 3600  # a hold with more time left than this is not about to expire
+LEAST_MARGIN_S, MOST_MARGIN_S = 3, 3600  # a tenth of a hold's life is left unused, within these bounds
+DATE_ERROR_S = 2  # the provider's clock is read from a header that has whole seconds
+RETURN_S = 12  # for a gate to open once its provider is back, or a call that hangs to time out

@@ -47,6 +47,15 @@ def without_the_forgotten(record: Record) -> Record:
     )
 
 
+def cut_short(record: Record) -> Iterator[Record]:
+    """The record as it stood at each restore, with all that this one forgot."""
+    for count, restore in enumerate(record.restores):
+        until = restore.restored_at
+        calls = [call if call.end < until else _unanswered(call) for call in record.calls if call.start < until]
+        ledger = [entry for entry in record.ledger if entry.received < until]
+        yield without_the_forgotten(replace(record, calls=calls, ledger=ledger, restores=record.restores[:count]))
+
+
 def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
     """Holds each answer of a forgotten time against those that were asked for after its restore."""
     sightings: dict[str, list[tuple[Call, View]]] = defaultdict(list)

@@ -132,7 +132,8 @@ final class ChaosCommand implements Callable<Integer> {
             reportStalls(schedule, times, Stalls.of(History.all(dir.resolve("histories")), plan.shards()), fleet, out);
 
             out.println();
-            Process verify = Launcher.larkspur("verify", "--dir=" + dir)
+            Process verify = Launcher.larkspur(
+                            "verify", "--dir=" + dir, "--retry-budget=" + ClusterSettings.DEFAULT_RETRY_BUDGET)
                     .redirectOutput(Redirect.INHERIT)
                     .start();
             while (verify.isAlive()) {

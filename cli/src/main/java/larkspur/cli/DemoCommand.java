@@ -81,7 +81,8 @@ final class DemoCommand implements Callable<Integer> {
         awaitReturn(cluster);
 
         out.printf("%nChecking every answer that shoppers got against the cluster and the providers' ledgers.%n");
-        Process verify = Launcher.larkspur("verify", "--dir=" + dir)
+        Process verify = Launcher.larkspur(
+                        "verify", "--dir=" + dir, "--retry-budget=" + ClusterSettings.DEFAULT_RETRY_BUDGET)
                 .redirectOutput(Redirect.INHERIT)
                 .start();
         if (verify.waitFor() != 0) {

@@ -288,13 +288,20 @@ class StartingIT {
     /** A node that joined would otherwise ask the founders for their settings while their ports are still closed. */
     @Test
     void whileNoOtherNodeWorksAJoinedNodeWarmsUpBeforeItAsksForItsSettings() throws Exception {
-        try (var cluster = TestCluster.up(dir, "--shards=1")) {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--backlog-limit=12345")) {
             cluster.run("up", "--nodes=4", "--warm-up=0s").succeeded();
             cluster.run("down").succeeded();
+            Files.delete(Path.of(cluster.node(3).path("log").asString()));
             start(cluster, 3, option -> option.replace("--warm-up=0s", "--warm-up=4s"));
             Path log = Path.of(cluster.node(3).path("log").asString());
             await().atMost(Run.PATIENCE).until(() -> Files.readString(log).contains("Started "));
-            assertThat(log).content().containsSubsequence("Warmed up", "No member has answered");
+            assertThat(log)
+                    .content()
+                    .containsSubsequence(
+                            "Warmed up",
+                            "No member has answered",
+                            "Starting with settings that may be old",
+                            "backlog limit 12345");
         }
     }
 

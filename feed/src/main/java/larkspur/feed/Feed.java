@@ -110,7 +110,10 @@ public final class Feed {
         sink.locate(
                 found -> loop.execute(() -> {
                     if (!found.equals(destination)) {
-                        LOG.info("The feed's topic has the id {}, in Kafka cluster {}", found.topicId(), found.cluster());
+                        LOG.info(
+                                "The feed's topic has the id {}, in Kafka cluster {}",
+                                found.topicId(),
+                                found.cluster());
                         destination = found;
                         reached.clear();
                         peers.announce(destination);

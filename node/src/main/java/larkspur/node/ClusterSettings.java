@@ -44,6 +44,8 @@ public record ClusterSettings(
     /** Enough for 24 nodes, and even on 3, 4, 6, 8 and 12. */
     public static final int DEFAULT_SHARDS = 24;
 
+    public static final String DEFAULT_RETRY_BUDGET = "15m";
+
     static final List<String> SERVICES = List.of("intake", "payment", "stock", "shipping");
 
     public ClusterSettings {

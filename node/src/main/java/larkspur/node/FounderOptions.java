@@ -111,7 +111,7 @@ final class FounderOptions {
 
     @Option(
             names = "--retry-budget",
-            defaultValue = "15m",
+            defaultValue = ClusterSettings.DEFAULT_RETRY_BUDGET,
             paramLabel = "TIME",
             description = "How long a step may fail before its order is stuck (default: ${DEFAULT-VALUE}).")
     Duration retryBudget;

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -26,6 +27,20 @@ final class Backups {
     private record Gap(long fromMicros, long untilMicros) {
         boolean contains(long micros) {
             return fromMicros <= micros && micros < untilMicros;
+        }
+    }
+
+    /** A run up to one of its restores. */
+    record Cut(Backups earlier, long micros) {
+        Evidence of(List<Exchange> history, List<Call> calls) {
+            List<Exchange> before = earlier.remembered(history.stream()
+                    .filter(exchange -> exchange.getSentMicros() < micros)
+                    .map(exchange -> exchange.getAnsweredMicros() < micros ? exchange : unanswered(exchange))
+                    .toList());
+            List<Call> received = calls.stream()
+                    .filter(call -> call.getReceivedMicros() < micros)
+                    .toList();
+            return new Evidence(before, List.of(), earlier.ofRememberedOrders(received, before));
         }
     }
 
@@ -64,6 +79,17 @@ final class Backups {
         copy.disks.forEach((node, disk) -> fleet.cluster().disk(node).restore(disk));
         fleet.leaders().forgetTerms();
         copy.disks.keySet().forEach(fleet::startIfDead);
+    }
+
+    /** For each restore, what was known just before it: the earlier restores, and everything that it forgot. */
+    List<Cut> cuts() {
+        return IntStream.range(0, gaps.size())
+                .mapToObj(restore -> {
+                    Backups earlier = new Backups(simulation, story, fleet);
+                    earlier.gaps.addAll(gaps.subList(0, restore));
+                    return new Cut(earlier, gaps.get(restore).untilMicros);
+                })
+                .toList();
     }
 
     boolean hasRestored() {

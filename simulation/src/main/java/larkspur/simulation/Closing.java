@@ -167,6 +167,13 @@ final class Closing {
         Evidence evidence = new Evidence(history, audit, calls);
         Excuses excuses = new Excuses(world.backups, world.clients.acceptedReplays());
         long share = world.plan.backlogLimit() / world.plan.shards();
+        for (Backups.Cut cut : world.backups.cuts()) {
+            failures.addAll(cut.of(world.clients.history(), world.providers.calls())
+                    .judgeUnfinished(
+                            terms(share),
+                            new Excuses(cut.earlier(), world.clients.acceptedReplays())::covers,
+                            world.story));
+        }
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();
         if (withinReach.size() == history.size()) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -18,27 +19,54 @@ import larkspur.verify.evidence.OrderEvidence;
 
 /** What the clients were told and what the providers did, for the checks of {@code verify}. */
 record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) {
+    private static final Set<Promise> NEED_AN_AUDIT = Set.of(Promise.P1, Promise.P2, Promise.P8);
+
     /** Returns the broken promises. The life of the first order that one names is added to the story. */
     List<String> judge(Terms terms, BiPredicate<OrderEvidence, String> excuses, Story story) {
         Map<String, String> owners = owners();
         Judge judge = examine(terms, owners);
         Findings findings = judge.conclude();
+        List<String> broken = unexcused(findings, findings.broken(), excuses, owners);
+        if (!judge.census().byHand().isEmpty()) {
+            broken.add("Orders that nobody placed: " + judge.census().byHand());
+        }
+        count(judge, findings, story);
+        tellFirst(broken, owners, story);
+        return broken;
+    }
+
+    /** The same for a run that a restore cut short, and that so has no audit. */
+    List<String> judgeUnfinished(Terms terms, BiPredicate<OrderEvidence, String> excuses, Story story) {
+        Map<String, String> owners = owners();
+        Findings findings = examine(terms, owners).conclude();
+        List<Promise> promises = findings.broken().stream()
+                .filter(promise -> !NEED_AN_AUDIT.contains(promise))
+                .toList();
+        List<String> broken = unexcused(findings, promises, excuses, owners);
+        tellFirst(broken, owners, story);
+        return broken.stream().map(finding -> "Before a restore, " + finding).toList();
+    }
+
+    private List<String> unexcused(
+            Findings findings,
+            List<Promise> promises,
+            BiPredicate<OrderEvidence, String> excuses,
+            Map<String, String> owners) {
         List<String> broken = new ArrayList<>();
-        for (Promise promise : findings.broken()) {
+        for (Promise promise : promises) {
             findings.examples(promise).stream()
                     .filter(finding -> !isExcused(finding, excuses, owners))
                     .findFirst()
                     .ifPresent(finding -> broken.add(promise + " (" + promise.title + "): " + finding));
         }
-        if (!judge.census().byHand().isEmpty()) {
-            broken.add("Orders that nobody placed: " + judge.census().byHand());
-        }
-        count(judge, findings, story);
+        return broken;
+    }
+
+    private void tellFirst(List<String> broken, Map<String, String> owners, Story story) {
         broken.stream()
                 .flatMap(text -> owners.keySet().stream().filter(text::contains))
                 .findFirst()
                 .ifPresent(order -> tell(order, story));
-        return broken;
     }
 
     /** Judges P8 alone, so the history may lack some refusals. */
@@ -53,15 +81,23 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
         return owners.keySet().stream()
                 .filter(finding::contains)
                 .flatMap(id -> CustomerEvidence.of(
-                        owners.getOrDefault(id, ""),
-                        List.of(),
-                        List.of(),
-                        calls.stream()
-                                .filter(call -> call.getOrder().equals(id))
-                                .toList())
+                                owners.getOrDefault(id, ""),
+                                showing(id, history),
+                                showing(id, audit),
+                                calls.stream()
+                                        .filter(call -> call.getOrder().equals(id))
+                                        .toList())
                         .orders()
-                        .stream())
+                        .stream()
+                        .filter(order -> order.id().equals(id)))
                 .anyMatch(order -> excuses.test(order, finding));
+    }
+
+    private static List<Exchange> showing(String id, List<Exchange> exchanges) {
+        return exchanges.stream()
+                .filter(exchange -> exchange.getOrdersList().stream()
+                        .anyMatch(order -> order.getId().equals(id)))
+                .toList();
     }
 
     private Map<String, String> owners() {
@@ -82,7 +118,8 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
         var audits = audit.stream().collect(Collectors.groupingBy(Exchange::getCustomer));
 
         Judge judge = Judge.keepingEveryExample(terms);
-        Stream.concat(audits.keySet().stream(), ledgers.keySet().stream())
+        Stream.of(histories.keySet(), audits.keySet(), ledgers.keySet())
+                .flatMap(Set::stream)
                 .distinct()
                 .sorted()
                 .forEach(customer -> judge.judge(CustomerEvidence.of(

@@ -1,33 +1,61 @@
 package larkspur.simulation;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import larkspur.load.v1.Exchange;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
 import larkspur.verify.evidence.Step;
 
-/** The findings of {@code verify} that a fault of the simulation causes whatever the cluster does. */
+/** A restore takes back the count of replays, but not the holds that they made. Each forgotten replay explains one hold. */
 record Excuses(Backups backups, List<Exchange> replays) {
     boolean covers(OrderEvidence order, String finding) {
         List<Effect> holds = order.effects(Step.PAYMENT);
         if (finding.contains("a further authorization with no replay to explain it")) {
-            // A restore takes back the count of replays, but not the holds that they made.
-            return holds.stream().skip(1).anyMatch(this::followsForgottenReplay);
+            List<Effect> further = holds.stream().skip(1).toList();
+            List<Effect> explained = explained(further);
+            List<Effect> others =
+                    further.stream().filter(hold -> !explained.contains(hold)).toList();
+            return !explained.isEmpty()
+                    && order.sightings().stream()
+                            .allMatch(sighting -> sighting.order().getReplays()
+                                    >= others.stream()
+                                            .filter(hold -> hold.fromMicros() < sighting.sentMicros())
+                                            .count());
         }
         if (finding.contains("showed stuck (") && finding.endsWith("executed later, with no replay between")) {
-            return holds.stream()
-                    .anyMatch(hold ->
-                            finding.contains("key " + hold.made().getKey() + " ") && followsForgottenReplay(hold));
+            return explained(holds.stream()
+                                    .filter(hold -> finding.contains(
+                                            "key " + hold.made().getKey() + " "))
+                                    .toList())
+                            .size()
+                    == 1;
         }
         return false;
     }
 
-    private boolean followsForgottenReplay(Effect hold) {
-        return replays.stream()
-                .anyMatch(replay -> replay.getOrdersList().stream()
-                                .allMatch(order ->
-                                        order.getId().equals(hold.made().getOrder()))
-                        && backups.areForgottenTogether(replay.getAnsweredMicros(), hold.fromMicros())
-                        && replay.getSentMicros() < hold.fromMicros());
+    private List<Effect> explained(List<Effect> holds) {
+        List<Exchange> unused = new ArrayList<>(replays);
+        List<Effect> explained = new ArrayList<>();
+        for (Effect hold : holds) {
+            Optional<Exchange> cause = unused.stream()
+                    .filter(replay -> mayHaveMade(replay, hold))
+                    .min(Comparator.comparingLong(Exchange::getSentMicros));
+            if (cause.isPresent()) {
+                unused.remove(cause.get());
+                explained.add(hold);
+            }
+        }
+        return explained;
+    }
+
+    /** A job names no order. */
+    private boolean mayHaveMade(Exchange replay, Effect hold) {
+        return replay.getOrdersList().stream()
+                        .allMatch(order -> order.getId().equals(hold.made().getOrder()))
+                && backups.areForgottenTogether(replay.getAnsweredMicros(), hold.fromMicros())
+                && replay.getSentMicros() < hold.fromMicros();
     }
 }

@@ -1,16 +1,39 @@
 package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import larkspur.testkit.Simulation;
 import larkspur.verify.checks.Terms;
 import org.junit.jupiter.api.Test;
 
 class EvidenceTest {
+    @Test
+    void anAnswerThatARestoreForgotHadToBeTrue() {
+        assertThatThrownBy(() -> Shop.run(shop -> {
+                    shop.fail("refuse authorize");
+                    SeenOrder order = shop.place(1).getFirst().getOrders(0);
+                    Backups.Copy copy = shop.world.backups.take();
+                    shop.idle(1);
+                    Exchange read = shop.ask(Clients.reading(order));
+                    List<Exchange> history = shop.world.clients.history();
+                    history.set(
+                            history.indexOf(read),
+                            read.toBuilder()
+                                    .setOrders(0, read.getOrders(0).toBuilder().setHold("held"))
+                                    .build());
+                    shop.world.backups.restore(copy, shop::heal);
+                    shop.awaitNodes();
+                }))
+                .hasMessageContaining("Before a restore, P15");
+    }
+
     @Test
     void excusedFindingsHideNoLaterOne() {
         List<Call> holdsOfLostOrders = IntStream.rangeClosed(1, 9)

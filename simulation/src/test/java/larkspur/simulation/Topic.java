@@ -67,8 +67,7 @@ final class Topic implements Plant {
 
     @Override
     public Feed.Setup feed(int node, Loop loop) {
-        return setups.getOrDefault(node, own -> setup(own, "orders"))
-                .apply(loop);
+        return setups.getOrDefault(node, own -> setup(own, "orders")).apply(loop);
     }
 
     Feed.Setup setup(Loop sender, String name) {
@@ -93,7 +92,9 @@ final class Topic implements Plant {
 
     /** As if from a shard that another node leads. */
     void addOthersRecords(int count) {
-        log.addAll(Collections.nCopies(count, FeedEvent.newBuilder().setOrder(OrderRef.of("other", 1).key()).build()));
+        log.addAll(Collections.nCopies(
+                count,
+                FeedEvent.newBuilder().setOrder(OrderRef.of("other", 1).key()).build()));
     }
 
     int repeats() {
@@ -186,7 +187,7 @@ final class Topic implements Plant {
                         .toList(),
                 Map.of(0, (long) stop),
                 ends.isEmpty() ? end() : ends,
- wanted < logStart);
+                wanted < logStart);
     }
 
     private void append(FeedEvent event) {

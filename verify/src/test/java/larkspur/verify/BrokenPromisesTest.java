@@ -51,7 +51,7 @@ class BrokenPromisesTest {
                         "its record changed",
                         accepted().served(100).end(confirmed().setContentsDigest(7)),
                         P1),
-                breaks("its event is lost", accepted().end(pending()), P1, P14),
+                breaks("its event is lost", accepted().end(pending()), P1, P10, P14),
                 breaks("a read denies it", happy().readFails(50, 404), P2, P7),
                 breaks("only a ledger has it", new Story().timeout(0).did(100, "authorize"), P2),
                 breaks("an effect of nobody's", new Story().did(100, "authorize"), P2, P18));
@@ -63,6 +63,13 @@ class BrokenPromisesTest {
                 breaks("two holds", happy().did(110, "authorize", call -> call.setKey("again")), P3, P16),
                 breaks("two captures", happy().did(500, "capture", call -> call.setKey("again")), P3),
                 breaks("a second hold without a replay", rehold(accepted()).end(confirmed()), P3),
+                breaks(
+                        "a second hold before its replay",
+                        rehold(accepted())
+                                .read(90_050, authorized())
+                                .end(confirmed().setReplays(1)),
+                        P3,
+                        P13),
                 breaks("two voids", soldOut().did(300, "void").did(400, "void").end(rejected("out_of_stock")), P3),
                 breaks("two reservations", happy().did(210, "reserve"), P4, P16, P20),
                 breaks(
@@ -188,12 +195,42 @@ class BrokenPromisesTest {
                                 .end(confirmed()),
                         P10),
                 breaks(
+                        "silent at the warehouse",
+                        accepted()
+                                .did(100, "authorize")
+                                .read(1_000, authorized())
+                                .read(15_000, authorized())
+                                .did(20_000, "reserve")
+                                .did(20_100, "book")
+                                .did(20_200, "capture")
+                                .end(confirmed()),
+                        P10),
+                breaks(
+                        "an attempt ahead of the back-off",
+                        accepted()
+                                .read(2_000, waiting.setVersion(2).setAttempt(6))
+                                .served(3_000)
+                                .end(confirmed()),
+                        P10),
+                breaks(
+                        "an attempt beyond the budget",
+                        accepted()
+                                .read(200_000, waiting.setVersion(2).setAttempt(10))
+                                .served(201_000)
+                                .end(confirmed()),
+                        P11),
+                breaks(
+                        "stuck after three quarters of the budget",
+                        accepted().read(45_000, stuck()).end(stuck()).allowingStuck(),
+                        P11),
+                breaks(
                         "stuck with no reason",
                         accepted().end(stuck().setReason("")).allowingStuck(),
                         P10),
                 breaks(
                         "stuck far too early",
                         accepted().read(2_000, stuck()).end(stuck()).allowingStuck(),
+                        P10,
                         P11),
                 breaks(
                         "retrying long past the budget",

@@ -75,7 +75,10 @@ final class FakeCluster implements AutoCloseable {
             return json(401, "{}");
         }
         if (request.path().equals("/v1/cluster")) {
-            return json(200, "{\"nodes\":[{\"url\":\"" + url(node) + "\"}]}");
+            return json(
+                    200,
+                    "{\"nodes\":[{\"url\":\"" + url(node) + "\"},{\"url\":\"" + url(payment)
+                            + "\",\"state\":\"gone\"}]}");
         }
         if (request.path().equals("/metrics")) {
             return json(200, "process_uptime_seconds " + uptimeSeconds + "\n");

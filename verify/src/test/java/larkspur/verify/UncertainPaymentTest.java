@@ -63,6 +63,10 @@ class UncertainPaymentTest {
                                 .end(confirmed().setReplays(1)),
                         P19),
                 breaks(
+                        "a hold is given up before its margin",
+                        shortHold().read(2_800, parked()).end(parked()).allowingStuck(),
+                        P15),
+                breaks(
                         "a fresh hold is called expired",
                         shortHold().read(500, parked()).end(parked()).allowingStuck(),
                         P15),

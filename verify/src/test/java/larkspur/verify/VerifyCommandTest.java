@@ -86,7 +86,7 @@ class VerifyCommandTest {
                 .did(200, "reserve")
                 .got(300, "book", "undeliverable")
                 .did(400, "void"));
-        cluster.orders.add(pending().build());
+        cluster.orders.add(pending().setVersion(2).setReason("delayed").build());
         cluster.after.put(
                 "/orders/o1",
                 () -> cluster.orders.set(0, rejected("undeliverable").build()));

@@ -78,15 +78,25 @@ final class AtMostOnce {
                     : earlier.untilMicros() > later.fromMicros() + 2 * order.ledgerErrorMicros()) {
                 return "two " + step.effect + "s were live at once: " + both;
             }
-            // An order that the audit saw open may have been replayed before the ledger was fetched.
-            Sighting end = order.end();
-            if (end != null
-                    && end.order().getReplays() < i
-                    && (end.isFinal() || terms.before(later.fromMicros(), end.sentMicros()))) {
-                return "a further " + step.effect + " with no replay to explain it: " + both;
+        }
+        for (int i = 1; i < effects.size(); i++) {
+            if (hadFewerReplays(order, i, effects.get(i), terms)) {
+                return "a further " + step.effect + " with no replay to explain it: "
+                        + Words.of(List.of(
+                                effects.get(i - 1).made(), effects.get(i).made()));
             }
         }
         return null;
+    }
+
+    /** An order that the audit saw open may have been replayed before the ledger was fetched. */
+    private static boolean hadFewerReplays(OrderEvidence order, int replays, Effect effect, Terms terms) {
+        Sighting end = order.end();
+        return (end != null && end.isFinal() && end.order().getReplays() < replays)
+                || order.states().stream()
+                        .anyMatch(state -> state.order().getReplays() < replays
+                                && terms.before(
+                                        effect.fromMicros(), state.last().sentMicros()));
     }
 
     private static void checkUnits(OrderEvidence order, Findings findings) {

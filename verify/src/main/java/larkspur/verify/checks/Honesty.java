@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
  * {@code hold} is judged against authorizations and the {@code charge} against captures, each on its own.
  */
 final class Honesty {
+    private static final long LEAST_MARGIN_MICROS = 3_000_000;
+    private static final long MOST_MARGIN_MICROS = 3_600_000_000L;
+
+    /** The pipeline reads the provider's clock from a header that has whole seconds, and that takes time to arrive. */
+    private static final long DATE_ERROR_MICROS = 2_000_000;
+
     private Honesty() {}
 
     static void check(OrderEvidence order, Terms terms, Findings findings) {
@@ -149,10 +155,12 @@ final class Honesty {
         return null;
     }
 
-    /** The pipeline chooses how early it gives a hold up, but no reading of "about to expire" covers its first quarter. */
+    /** The manual's margin is a tenth of the life that is left. Not even the least margin covers a hold's first quarter. */
     private static boolean mayBeEnding(Effect hold, Sighting sighting, Terms terms) {
         long expires = hold.made().getExpiresMicros();
-        long aged = expires == 0 ? Long.MAX_VALUE : hold.fromMicros() + (expires - hold.fromMicros()) / 4;
+        long life = expires - hold.fromMicros();
+        long margin = Math.clamp(life / 10, LEAST_MARGIN_MICROS, MOST_MARGIN_MICROS) + DATE_ERROR_MICROS;
+        long aged = expires == 0 ? Long.MAX_VALUE : expires - Math.min(margin, life - life / 4);
         return !terms.before(sighting.answeredMicros(), Math.min(aged, hold.untilMicros()));
     }
 

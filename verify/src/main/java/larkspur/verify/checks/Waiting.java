@@ -6,13 +6,20 @@ import static larkspur.verify.checks.Promise.P11;
 import java.time.Duration;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.OrderEvidence;
+import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
 
 /** P10 and P11: an order that waits says so, and is stuck neither long before its budget ends nor long after. */
 final class Waiting {
-    /** Status may trail the ledger by this much, which covers a change of leader. */
-    private static final Duration LAG = Duration.ofSeconds(15);
+    /** Status may be this far behind. */
+    private static final Duration LAG = Duration.ofSeconds(3);
+
+    /** A step that has no majority can't report, and its order reads {@code delayed} after ten seconds. */
+    private static final Duration SILENCE = Duration.ofSeconds(10).plus(LAG);
+
+    /** A wait is shortened by up to 40%. */
+    private static final double SHORTEST_JITTER = 0.6;
 
     private static final Duration LONGEST_BACK_OFF = Duration.ofSeconds(60);
 
@@ -27,14 +34,45 @@ final class Waiting {
             if (state.order().getAttempt() < 1) {
                 findings.flag(P10, order, "no attempt is shown: " + Words.of(state.first()));
             } else if (state.order().getReason().isEmpty()
-                    && (state.first().is("stuck") || isBlockedOnPayment(order, state.last(), terms))) {
+                    && (state.first().is("stuck")
+                            || isSilent(state, terms)
+                            || isBlockedOnPayment(order, state.last(), terms))) {
                 findings.flag(P10, order, "it is held up, but gives no reason: " + Words.of(state.last()));
+            } else if (isAheadOfSchedule(order, state.first(), terms)) {
+                findings.flag(P10, order, "the back-off allows no such attempt yet: " + Words.of(state.first()));
             }
             Duration budget = terms.retryBudget();
             if (budget != null && waitsForProvider(state)) {
                 checkBudget(order, state, budget, terms, findings);
             }
         }
+    }
+
+    private static boolean isSilent(State state, Terms terms) {
+        return terms.before(
+                state.first().answeredMicros() + micros(SILENCE), state.last().sentMicros());
+    }
+
+    private static boolean isAheadOfSchedule(OrderEvidence order, Sighting sighting, Terms terms) {
+        long failingMicros = leastFailingMicros(sighting.order().getAttempt());
+        return terms.before(sighting.answeredMicros() + micros(LAG), earliestMicros(order) + failingMicros);
+    }
+
+    /** The next attempt is shown as soon as the one before it has failed. */
+    private static long leastFailingMicros(int attempt) {
+        long micros = 0;
+        for (int failed = 0; failed < attempt - 2; failed++) {
+            micros += Math.min(1_000_000L << Math.min(failed, 6), micros(LONGEST_BACK_OFF));
+        }
+        return (long) (SHORTEST_JITTER * micros);
+    }
+
+    /** A node's clock may be ahead, so a request is better evidence than {@code accepted_at}. */
+    private static long earliestMicros(OrderEvidence order) {
+        Origin origin = order.origin();
+        return origin == null
+                ? order.acceptedMicros()
+                : Math.min(order.acceptedMicros(), origin.intent().firstSentMicros());
     }
 
     private static boolean isBlockedOnPayment(OrderEvidence order, Sighting sighting, Terms terms) {
@@ -44,7 +82,7 @@ final class Waiting {
         boolean refused = false;
         for (Call call : order.calls("authorize")) {
             if (call.getResult().equals("refused")) {
-                refused |= terms.before(call.getExecutedMicros() + micros(LAG), sighting.sentMicros());
+                refused |= terms.before(call.getExecutedMicros() + micros(SILENCE), sighting.sentMicros());
             } else if (!terms.before(sighting.answeredMicros(), call.getReceivedMicros())) {
                 return false;
             }
@@ -55,11 +93,18 @@ final class Waiting {
     private static void checkBudget(OrderEvidence order, State state, Duration budget, Terms terms, Findings findings) {
         findings.count(P11, 1);
         if (state.first().is("stuck")) {
-            long halfwayMicros = order.acceptedMicros() + micros(budget) / 2;
-            if (terms.before(state.first().answeredMicros(), halfwayMicros)) {
-                findings.flag(
-                        P11, order, "stuck before half of its retry budget had passed: " + Words.of(state.first()));
+            long dueMicros = Math.max(
+                    order.acceptedMicros() + micros(budget) / 2, earliestMicros(order) + micros(budget.minus(LAG)));
+            if (terms.before(state.first().answeredMicros(), dueMicros)) {
+                findings.flag(P11, order, "stuck before its retry budget had passed: " + Words.of(state.first()));
             }
+            return;
+        }
+        // The attempt counts the same time as the budget. One round is left for the last try.
+        if (state.first().is("pending")
+                && state.first().knowsCharge()
+                && leastFailingMicros(state.order().getAttempt() - 1) > micros(budget.plus(LAG))) {
+            findings.flag(P11, order, "its attempt lies beyond its retry budget: " + Words.of(state.first()));
             return;
         }
         // Waiting for a turn at a healthy provider spends no budget, so only a rising attempt shows that it still

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import larkspur.load.Target;
@@ -17,13 +18,18 @@ import tools.jackson.databind.JsonNode;
 final class Uptimes {
     private static final Pattern METRIC = Pattern.compile("(?m)^process_uptime_seconds\\S* (\\S+)$");
 
+    private static final Set<String> LEFT = Set.of("drained", "gone");
+
     private Uptimes() {}
 
-    /** Null if there is no node, or one doesn't tell: that one may have started at any time. */
+    /** Null if there is no node, or one doesn't tell: that one may have started at any time. One that has left may be switched off. */
     static @Nullable Duration shortest(JsonNode nodes, Target target) {
         Duration shortest = null;
         for (JsonNode node : nodes) {
             Duration uptime = of(URI.create(node.path("url").asString()), target);
+            if (uptime == null && LEFT.contains(node.path("state").asString(""))) {
+                continue;
+            }
             if (uptime == null) {
                 return null;
             }
