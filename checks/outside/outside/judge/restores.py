@@ -13,7 +13,7 @@ from dataclasses import replace
 from ..record import FINAL, Call, Entry, Probe, Record, Restore, View
 
 UNDONE = ("unbooked", "released", "voided", "nothing")
-CANCELLING_VOID = re.compile(r"-try\d{7,}$")
+CANCELLING_UNDO = re.compile(r"-try\d{7,}$")
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -79,8 +79,8 @@ def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
 
 
 def _is_mark(entry: Entry) -> bool:
-    """Whether a cancellation can have left it. Payment also voids of its own accord, under a lower try."""
-    return entry.result in UNDONE and (entry.operation != "void" or bool(CANCELLING_VOID.search(entry.key or "")))
+    """Whether a cancellation can have left it. A rejection is voided and released too, under a lower try."""
+    return entry.result in UNDONE and (entry.operation == "unbook" or bool(CANCELLING_UNDO.search(entry.key or "")))
 
 
 def _unanswered(call: Call) -> Call:
