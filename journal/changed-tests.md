@@ -209,4 +209,5 @@ Bug 17's file lists what became stricter. `StartingIT` again requires the last s
 | The simulation's `Topic` takes a jump in an order's numbers, only in a script that says so | The fix for a topic that has lost records is such a jump. Every other script still fails on one |
 | Two stories in `BrokenPromisesTest` expect P10 too, one in `VerifyCommandTest` reads `delayed`, and the restored story in `test_restores.py` counts its replay | They were written for laxer judges, and showed what no cluster may |
 | The outside check takes a release for a cancellation's mark only under a cancellation's key | It had the slip that seed 7000602 showed in the simulation |
+| The outside check holds a run that a restore cut short to no rule about keys or phantom orders | Its first real run failed on both. Only the audit shows an order whose 202 never came, and such a run has none. The closing judge has both rules as before |
 | `JobsTest` and `OperatorActionsTest` lose their shard between the look for a job and its start, where it was down for both | [A keyed start now needs that look](bug-late-shard-takes-later-letters.md). The assertions are the same. The hundred jobs that a shard misses now have no keys |

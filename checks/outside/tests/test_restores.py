@@ -45,6 +45,7 @@ class RestoreTest(unittest.TestCase):
         for charge, expected in (("charged", set()), ("uncharged", {"P6", "P15"})):
             record, verdicts = restored_record(), Verdicts()
             record.calls.append(read(48, "slow", replays=1, **CONFIRMED | {"version": 10, "charge": charge}))
+            record.ledger.append(entry("unanswered", "authorize", 46))
             examine_the_forgotten(record, verdicts)
             self.assertEqual(expected, set(verdicts.broken))
 

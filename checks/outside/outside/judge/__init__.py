@@ -12,8 +12,6 @@ from .verdicts import Verdicts
 CHECKS = (*answers.CHECKS, *effects.CHECKS, *feed.CHECKS, *holds.CHECKS, *outages.CHECKS, *service.CHECKS)
 NEEDING_NO_AUDIT = (
     answers.status_moves_forward,
-    answers.one_key_makes_one_order,
-    answers.orders_are_as_sent,
     effects.status_is_honest,
     effects.calls_are_as_ordered,
 )
