@@ -86,7 +86,8 @@ public final class Router implements AutoCloseable {
      * @param timeout for each try
      */
     public void send(String customer, HttpRequest request, Duration timeout, Consumer<Try> listener) {
-        new Call(customer, () -> new Sending(request, timeout), listener).send(routes.choose(customer, ""));
+        new Call(customer, () -> new Sending(request, timeout, Duration.ZERO), listener)
+                .send(routes.choose(customer, ""));
     }
 
     /** Likewise, for a request that asks the node to wait. It is made anew for each try, with the wait of that moment. */
@@ -95,7 +96,7 @@ public final class Router implements AutoCloseable {
         Supplier<Sending> next = () -> {
             Duration now = wait.get();
             // Whole seconds, since a connection keeps a queue for each distinct timeout.
-            return new Sending(request.apply(now), TIMEOUT.plusSeconds(now.toSeconds()));
+            return new Sending(request.apply(now), TIMEOUT.plusSeconds(now.toSeconds()), now);
         };
         new Call(customer, next, listener).send(routes.choose(customer, ""));
     }
@@ -107,7 +108,7 @@ public final class Router implements AutoCloseable {
 
     /** Likewise, but the first try goes to this node unless it is down. */
     public void sendThrough(String node, String customer, HttpRequest request, Consumer<Try> listener) {
-        new Call(customer, () -> new Sending(request, TIMEOUT), listener)
+        new Call(customer, () -> new Sending(request, TIMEOUT, Duration.ZERO), listener)
                 .send(routes.usable(node) ? node : routes.choose(customer, ""));
     }
 
@@ -120,7 +121,7 @@ public final class Router implements AutoCloseable {
         });
     }
 
-    private record Sending(HttpRequest request, Duration timeout) {}
+    private record Sending(HttpRequest request, Duration timeout, Duration waiting) {}
 
     private final class Call {
         private final String customer;
@@ -159,6 +160,8 @@ public final class Router implements AutoCloseable {
                 Problem problem = result instanceof HttpResponse response && response.status() / 100 == 2
                         ? null
                         : Problem.of(result);
+                // Time that the node was asked to take was not spent failing.
+                giveUpNanos += Math.min(loop.nanoTime() - sentNanos, sending.waiting.toNanos());
                 int resend = resends;
                 boolean again = problem != null && problem.undecided() && resendLater(node, problem);
                 listener.accept(new Try(resend, node, sentNanos, result, problem, !again));

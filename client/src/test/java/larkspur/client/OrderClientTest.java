@@ -336,6 +336,23 @@ class OrderClientTest {
     }
 
     @Test
+    void aLongWaitOutlastsTwoFailuresThatAreFarApart() {
+        answer(
+                order(202, 1, "pending"),
+                problem(503, "unavailable"),
+                problem(503, "unavailable"),
+                order(200, 2, "confirmed"));
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+        var inTurn = cluster.answer;
+        cluster.answer = seen -> {
+            cluster.delay = Duration.ofSeconds(cluster.seen.size() == 3 ? 11 : 0);
+            return inTurn.apply(seen);
+        };
+
+        assertThat(client.awaitChange(placed, Duration.ofMinutes(5)).isFinal()).isTrue();
+    }
+
+    @Test
     void aResendWaitsOnlyForTheTimeThatIsLeft() {
         answer(order(202, 1, "pending"), problem(503, "unavailable"), order(200, 2, "confirmed"));
         client.awaitChange(((Placement.Accepted) place(FIRST)).order(), Duration.ofSeconds(19));
