@@ -1,6 +1,6 @@
 # After a restore, a confirmed order could be cancelled
 
-**Found by** two independent model testers, on real processes: one who kept a record of requests, and one who tried to break the fixes for restores. The last two rows were found by reading, and then shown by the tests.
+**Found by** two independent model testers, on real processes: one who kept a record of requests, and one who tried to break the fixes for restores. The fifth row was found by reading. A new model tester showed the last one, and that a declined card then made the order `rejected`.
 
 An order is confirmed on its booking alone. Until its capture reaches payment, only the warehouse knows of that, and intake took payment's word as enough.
 
@@ -11,16 +11,17 @@ An order is confirmed on its booking alone. Until its capture reaches payment, o
 | The same, if the provider hung | A look-up that may have closed a key put its call in doubt, as if a request had been sent | `Call.Doubt` tells the two apart |
 | A rejected or cancelled order read `stuck`, although the provider that was up knew better | One provider's answer was used only for the charge | Reads and replays get 503 until the other answers, and the order does not get stuck for five minutes |
 | It was stuck on a booking in doubt, and the replay had booked under the next key | Only a later step or a capture counted as a trace | So does a later key |
-| Its hold had expired by the restore, and it read `stuck`, `hold_expired` | The booking was judged by today's time | A booking that the step never asked for confirms the order, as it did then |
+| Its hold had expired by the restore, and it read `stuck`, `hold_expired` | The booking was judged by today's time | A booking that the step never asked for confirms the order, as it did then. So does one whose answer or news was on its way at the cold start |
 
 **Wrong guess.** Resuming every order that got stuck since the start and has a booking. After a plain restart a booking in doubt looks the same, and that order would be [charged with no operator](bug-02-stuck-order-charged-after-restart.md).
 
-**Tests.** `ForgottenEndingTest`. 22 of its 24 cases failed before. The other two guard what may still be cancelled.
+**Tests.** `ForgottenEndingTest`. 24 of its 26 cases failed before. The other two guard what may still be cancelled.
 
 **Cost.** After a restart of all nodes, a stuck order with a hold can't be cancelled while the warehouse is down. One whose booking in doubt had executed can't be cancelled at all (409 `booked`), unless a replay fails for good.
+If all nodes are down from a booking until its hold's end, the order is confirmed with `charge: failed` where it got stuck.
 An order that got stuck after a restore and then goes on counts a replay that nobody asked for. One more field in a stored call, and two in an open order.
 
 ## What can't be had
 
 Take an order that is stuck on a call in doubt. In one history nobody touches it, and the nodes restart. In another it is replayed, adopts that call's verdict and ends, no capture or void gets through, and the nodes are restored.
-The disks and both ledgers are the same. So it reads `stuck` in both, and only a replay ends it (`ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt`). The same goes for any order while the only provider that knows of its ending is down.
+The disks and both ledgers are the same. So it reads `stuck` in both, and only a replay ends it (`ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt`). That replay rejects it if it needs a new hold and the card is declined, since the other choice is to ship unpaid. The same goes for any order while the only provider that knows of its ending is down.

@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -105,6 +106,47 @@ class BeyondARestoreTest {
         });
 
         assertThat(answer.getOrdersList()).extracting(SeenOrder::getCharge).containsExactly("uncharged");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no provider can tell that it was replayed", withExceptions = AssertionError.class)
+    void anOrderThatWasStuckOnABookingInDoubtIsConfirmedAgain() {
+        String status = outcome(SMALL, shop -> {
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse capture");
+            shop.intervene("replay", order);
+            shop.idle(20);
+            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+            restore(shop, copy);
+            shop.idle(20);
+            return shop.read(order).getStatus();
+        });
+
+        assertThat(status).isEqualTo("confirmed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "only payment has heard of the decline", withExceptions = AssertionError.class)
+    void anOrderThatWasDeclinedInAReplayCanNotBeCancelledWhilePaymentIsDown() {
+        Exchange answer = outcome(SMALL, shop -> {
+            SeenOrder order = stuckAtPayment(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.declineEveryCard(true);
+            shop.fail("refuse unbook");
+            shop.intervene("replay", order);
+            shop.idle(20);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            shop.world.backups.restore(
+                    copy, () -> shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]"));
+            shop.awaitNodes();
+            shop.idle(10);
+            return shop.intervene("cancel", order);
+        });
+
+        assertThat(answer.getHttpStatus()).isNotEqualTo(202);
     }
 
     /** The others' leaders change too, and so know only what they have stored. */

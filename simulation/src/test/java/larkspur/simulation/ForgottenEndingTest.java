@@ -98,6 +98,26 @@ class ForgottenEndingTest {
         });
     }
 
+    /** The copy has shipping waiting for the booking's answer, or intake failing on its news. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void evenIfItWasBookedBeforeTheCopy(boolean answered) {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':90}");
+            shop.fail(answered ? new String[0] : new String[] {"lose_reply book", "refuse lookup"});
+            shop.world.fleet.poison().failEvents("intake", answered);
+            SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.fleet.poison().failEvents("intake", false);
+            confirmUncaptured(shop, order);
+            shop.idle(90);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+        });
+    }
+
     /** After a plain restart the ledger is the same, and only an operator may have that order charged. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
