@@ -43,6 +43,40 @@ class MembershipIT {
         }
     }
 
+    /** The simulators answer under both names, so only the node's log shows which it calls. */
+    @Test
+    void andNewLimitsAndProviderAddressesWithoutARestart() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
+            cluster.run("up", "--nodes=4").succeeded();
+            IntStream.range(0, 4).forEach(cluster::kill);
+            Path log = Path.of(cluster.node(3).path("log").asString());
+            cluster.startByHand(3);
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(3).resolve("/livez")));
+            for (int founder = 0; founder < TestCluster.NODES; founder++) {
+                cluster.startByHand(
+                        founder,
+                        Map.of(),
+                        word -> word.replace("payment-url=http://127.0.0.1", "payment-url=http://localhost"),
+                        "--backlog-limit=400");
+            }
+            await().atMost(Run.PATIENCE).until(() -> Files.readString(log).matches("(?s).*(Took up|Restart it).*"));
+            assertThat(log).content().containsPattern("Took up .*payment at .http://localhost");
+            cluster.awaitReady(3);
+            await().atMost(Run.PATIENCE).until(() -> {
+                JsonNode view = cluster.api().get("/v1/cluster");
+                return view.at("/backlog/limit").asLong() == 400
+                        && view.at("/nodes/3/replicas")
+                                .valueStream()
+                                .anyMatch(replica -> replica.path("leader").asInt() == 3
+                                        && !replica.path("service").asString().equals("directory"));
+            });
+            for (int customer = 0; customer < 12; customer++) {
+                Storefront shop = cluster.storefront(3);
+                shop.awaitField(shop.place("c" + customer, Storefront.Basket.PLAIN), "charge", "charged");
+            }
+        }
+    }
+
     @Test
     void alsoIfAllHaveMovedToOtherAddresses() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
@@ -66,8 +100,8 @@ class MembershipIT {
             await().atMost(Run.PATIENCE).until(() -> admits.test("a-new-key"));
             assertThat(admits.test(old)).isFalse();
             await().atMost(Run.PATIENCE)
-                    .until(() -> IntStream.range(0, TestCluster.NODES)
-                            .allMatch(founder -> Api.isOk(moved.apply(founder).resolve("/readyz"))));
+                    .until(() -> IntStream.range(0, 4)
+                            .allMatch(node -> Api.isOk(moved.apply(node).resolve("/readyz"))));
         }
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Heartbeat;
@@ -54,7 +55,7 @@ final class Keeper implements Store.Leader {
     private final Ledger ledger;
     private final Atlas atlas;
     private final Audience audience;
-    private final Duration repairAfter;
+    private final Supplier<Duration> repairAfter;
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final List<Runnable> verdicts = new ArrayList<>();
@@ -207,7 +208,8 @@ final class Keeper implements Store.Leader {
                 .toList();
         List<Seat> absent =
                 expected.stream().filter(seat -> !isPresent(seat.getNode())).toList();
-        long lostAfter = Math.max(ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT, repairAfter.dividedBy(period()));
+        long lostAfter = Math.max(
+                ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT, repairAfter.get().dividedBy(period()));
         // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
         boolean believable = 2 * countActive(absent) <= countActive(expected);
         for (Seat seat : absent) {

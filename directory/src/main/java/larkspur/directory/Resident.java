@@ -2,6 +2,7 @@ package larkspur.directory;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.directory.v1.Profile;
 import larkspur.platform.Disk;
@@ -22,4 +23,4 @@ public record Resident(
         RandomGenerator random,
         Disk disk,
         BooleanSupplier shortOfDisk,
-        Duration repairAfter) {}
+        Supplier<Duration> repairAfter) {}

@@ -37,7 +37,7 @@ class KeeperTest {
                 town.simulation.newRandom(),
                 town.cluster.disk(0),
                 () -> false,
-                Duration.ofMinutes(1));
+                () -> Duration.ofMinutes(1));
         Keeper keeper = new Keeper(own, empty, LogPosition.getDefaultInstance(), self, new Keeper.Audience() {
             @Override
             public void confirm(News map) {

@@ -137,7 +137,7 @@ final class Town {
                         simulation.newRandom(),
                         cluster.disk(node),
                         () -> false,
-                        REPAIR_AFTER),
+                        () -> REPAIR_AFTER),
                 stores);
         directories.put(node, directory);
         directory.onAbandoned(reason -> {

@@ -20,13 +20,13 @@ record Admission(Applicant applicant, Welcome welcome, Trust trust) {
                         welcome.getConfirmed() || applicant.history().cluster().equals(ClusterId.NONE));
     }
 
-    /** Asks until a founder answers, and passes its settings on. Returns at once if the node started with those. */
-    void awaitFounder(Consumer<ClusterSettings> listener) throws InterruptedException {
+    /** Asks until a founder answers, and passes its welcome on. Returns at once if the node started with those. */
+    void awaitFounder(Consumer<Welcome> listener) throws InterruptedException {
         while (!welcome.getFirstHand()) {
             Optional<Welcome> current = applicant.withFoundersSettings(welcome, trust);
             if (current.isPresent()) {
                 applicant.remember(current.get());
-                listener.accept(Applicant.settingsOf(current.get()));
+                listener.accept(current.get());
                 return;
             }
             Thread.sleep(PAUSE);

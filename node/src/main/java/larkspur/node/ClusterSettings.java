@@ -91,22 +91,6 @@ public record ClusterSettings(
                         copies));
     }
 
-    ClusterSettings withKeys(Keys others) {
-        return new ClusterSettings(
-                nodes,
-                peers,
-                shards,
-                serviceNodes,
-                paymentUrls,
-                warehouseUrls,
-                others,
-                backlogLimit,
-                retryBudget,
-                keyWindow,
-                callTimeout,
-                repairAfter);
-    }
-
     Founding founding() {
         List<Profile> founders = IntStream.range(0, nodes.size())
                 .mapToObj(node -> Profile.newBuilder()

@@ -1,10 +1,15 @@
 package larkspur.node;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import larkspur.api.Cluster;
 import larkspur.archive.Archive;
 import larkspur.directory.Directory;
@@ -36,9 +41,18 @@ import larkspur.step.StepService;
 import larkspur.stock.Stock;
 import larkspur.transport.HttpClient;
 
-/** Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does. */
+/**
+ * Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does.
+ *
+ * @param tuner takes the limits and times of other settings for the same cluster, while the node runs
+ */
 public record Node(
-        Cluster cluster, Directory directory, Archive archive, Stores stores, Requests<Request, Reply> requests) {
+        Cluster cluster,
+        Directory directory,
+        Archive archive,
+        Stores stores,
+        Requests<Request, Reply> requests,
+        Consumer<ClusterSettings> tuner) {
 
     /** Hands its leaderships on and ends all waits for a change. It still forwards requests when it runs the task. */
     public void leave(Runnable done) {
@@ -72,6 +86,7 @@ public record Node(
             Optional<Archive.Setup> archiveSetup,
             Feed.Setup feedSetup) {
         ClusterSettings settings = own.cluster();
+        AtomicReference<ClusterSettings> current = new AtomicReference<>(settings);
         PaymentClocks clocks = new PaymentClocks(world.loop(), world.wallClock(), paymentRegions, warehouseRegions);
         Directory directory = new Directory(
                 settings.founding(),
@@ -83,7 +98,7 @@ public record Node(
                         world.random(),
                         disk,
                         strain.shortOfDisk(),
-                        settings.repairAfter()),
+                        () -> requireNonNull(current.get()).repairAfter()),
                 stores);
         if (directory.atlas().seats().stream()
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == Seat.State.GONE)) {
@@ -115,7 +130,11 @@ public record Node(
                         .withProviderTime(clocks),
                 stores,
                 placement,
-                shard -> participants(intake, payment.of(shard), warehouse.of(shard), settings.retryBudget()));
+                shard -> participants(
+                        intake,
+                        payment.of(shard),
+                        warehouse.of(shard),
+                        () -> requireNonNull(current.get()).retryBudget()));
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
@@ -140,11 +159,16 @@ public record Node(
                 archive,
                 reports);
         directory.start(saga::lead);
-        return new Node(cluster, directory, archive, stores, requests);
+        return new Node(cluster, directory, archive, stores, requests, changed -> {
+            current.set(changed);
+            intake.setLimits(changed.backlogLimit(), changed.keyWindow());
+            payment.setCallTimeout(changed.callTimeout());
+            warehouse.setCallTimeout(changed.callTimeout());
+        });
     }
 
     private static List<Participant> participants(
-            Intake intake, LedgerSource payment, LedgerSource warehouse, Duration retryBudget) {
+            Intake intake, LedgerSource payment, LedgerSource warehouse, Supplier<Duration> retryBudget) {
         return List.of(
                 Participant.of(intake).consulting(payment, warehouse),
                 Participant.calling(new StepService(new Payment()), payment.provider(), payment.gate(), retryBudget),

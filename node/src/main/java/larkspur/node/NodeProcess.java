@@ -21,6 +21,7 @@ import larkspur.archive.Archive;
 import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.LetterCounts;
+import larkspur.node.v1.Welcome;
 import larkspur.pages.Pages;
 import larkspur.platform.Disk;
 import larkspur.platform.MemoryBudget;
@@ -59,6 +60,7 @@ final class NodeProcess {
             Node node,
             Disk disk,
             HttpApi api,
+            ProviderClients providers,
             Reception reception,
             AtomicReference<@Nullable HttpServer> server,
             AtomicBoolean warmingUp) {}
@@ -125,7 +127,8 @@ final class NodeProcess {
             if (admission.isPresent()) {
                 admission
                         .get()
-                        .awaitFounder(current -> loop.execute(() -> takeLate(current, settings.cluster(), running)));
+                        .awaitFounder(current ->
+                                loop.execute(() -> takeLate(current, settings.cluster(), regions, network, running)));
             }
             Thread.currentThread().join();
         } finally {
@@ -166,15 +169,24 @@ final class NodeProcess {
         running.node.stores().setWarmingUp(cold);
     }
 
-    /** Keys can change while it runs. For any other setting it has to be restarted, and says so. */
-    private static void takeLate(ClusterSettings current, ClusterSettings used, Running running) {
+    /** Takes up the settings of a founder that answered only after this node had started. */
+    private static void takeLate(
+            Welcome welcome, ClusterSettings used, ProviderRegions regions, PeerNetwork network, Running running) {
+        ClusterSettings current = Applicant.settingsOf(welcome);
         running.api.replaceKeys(current.keys());
-        if (!used.withKeys(current.keys()).equals(current)) {
+        // The two would not connect, and this node may hold calls that it made at other records.
+        if (!used.founding().fingerprint().equals(current.founding().fingerprint())
+                || regions.objectionTo(ProviderRegions.ofJoined(welcome).text()).isPresent()) {
             String doubt =
-                    "This node started while no founder answered, with settings that have since changed. Restart it.";
+                    "This node started while no founder answered, and the founders now have other providers or shards. Restart it.";
             LOG.warn(doubt);
             running.node.cluster().addToReports(report -> report.setDoubt(doubt));
+            return;
         }
+        network.relist(current.peers().stream().map(NodeProcess::peer).toList());
+        running.providers.moveTo(current);
+        running.node.tuner().accept(current);
+        LOG.info("Took up a founder's settings: {}", current);
     }
 
     private static Running start(
@@ -251,8 +263,8 @@ final class NodeProcess {
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         Reception reception = new Reception(
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
-        Running running =
-                new Running(node, folder.disk(), api, reception, new AtomicReference<>(), new AtomicBoolean());
+        Running running = new Running(
+                node, folder.disk(), api, providers, reception, new AtomicReference<>(), new AtomicBoolean());
         node.cluster().addToReports(report -> {
             if (running.warmingUp.get()) {
                 report.setDoubt(WARMING_UP);

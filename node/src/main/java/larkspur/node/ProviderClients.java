@@ -1,13 +1,17 @@
 package larkspur.node;
 
 import java.net.URI;
+import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import larkspur.platform.Network;
 import larkspur.transport.ClientLimits;
 import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 
@@ -18,6 +22,7 @@ final class ProviderClients {
     private final NettyLoop loop;
     private final RegionWatch watch;
     private final ListConfirmation list;
+    private final List<RegionClient> clients = new ArrayList<>();
 
     ProviderClients(
             NodeSettings settings,
@@ -41,11 +46,54 @@ final class ProviderClients {
     }
 
     List<HttpClient> of(ProviderKind provider) {
-        List<URI> urls = provider.in(cluster);
-        ClientLimits limits = ClientLimits.ofProviderRegion(urls.size());
-        return IntStream.range(0, urls.size())
-                .mapToObj(index ->
-                        list.guard(watch.watch(provider, index, new Http2Client(loop, urls.get(index), trust, limits))))
+        List<RegionClient> made = IntStream.range(0, provider.in(cluster).size())
+                .mapToObj(index -> new RegionClient(provider, index))
                 .toList();
+        clients.addAll(made);
+        return made.stream().map(list::guard).toList();
+    }
+
+    /** Later calls go to these settings' addresses, which must lead to the same records. */
+    void moveTo(ClusterSettings settings) {
+        clients.forEach(client -> client.moveTo(settings));
+    }
+
+    private final class RegionClient implements HttpClient {
+        private final ProviderKind provider;
+        private final int index;
+        private URI url;
+        private HttpClient client;
+
+        RegionClient(ProviderKind provider, int index) {
+            this.provider = provider;
+            this.index = index;
+            this.url = provider.in(cluster).get(index);
+            this.client = connect();
+        }
+
+        /** The old client is left open, for the calls that are on their way. */
+        void moveTo(ClusterSettings settings) {
+            URI next = provider.in(settings).get(index);
+            if (!next.equals(url)) {
+                url = next;
+                client = connect();
+            }
+        }
+
+        private HttpClient connect() {
+            ClientLimits limits =
+                    ClientLimits.ofProviderRegion(provider.in(cluster).size());
+            return watch.watch(provider, index, new Http2Client(loop, url, trust, limits));
+        }
+
+        @Override
+        public void send(HttpRequest request, Duration timeout, Consumer<Result> callback) {
+            client.send(request, timeout, callback);
+        }
+
+        @Override
+        public int concurrency() {
+            return client.concurrency();
+        }
     }
 }

@@ -32,7 +32,7 @@ public final class HttpProvider implements Provider {
     private static final String LOOK_UP = "/v1/lookup";
 
     private final List<HttpClient> regions;
-    private final Duration timeout;
+    private Duration timeout;
     private final CallBodies bodies = new CallBodies();
     private final Verdicts verdicts = new Verdicts();
     private final OrderTraits traits = new OrderTraits();
@@ -52,6 +52,10 @@ public final class HttpProvider implements Provider {
     public HttpProvider(List<HttpClient> regions, List<HttpClient> pinged, Duration timeout) {
         this.regions = List.copyOf(regions);
         this.pinged = List.copyOf(pinged);
+        this.timeout = timeout;
+    }
+
+    void setTimeout(Duration timeout) {
         this.timeout = timeout;
     }
 

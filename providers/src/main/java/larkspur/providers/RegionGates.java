@@ -19,6 +19,7 @@ import larkspur.transport.HttpClient;
  * customers are in several regions has a gate for just those.
  */
 public final class RegionGates {
+    private final List<HttpProvider> providers = new ArrayList<>();
     private final List<LedgerSource> byShard = new ArrayList<>();
     private final Map<List<Integer>, LedgerSource> byRegions = new LinkedHashMap<>();
 
@@ -32,7 +33,8 @@ public final class RegionGates {
         for (List<Integer> own : regionsOfShards) {
             byShard.add(byRegions.computeIfAbsent(own, _ -> {
                 List<HttpClient> clients = own.stream().map(regions::get).toList();
-                Provider provider = new HttpProvider(regions, clients, callTimeout);
+                HttpProvider provider = new HttpProvider(regions, clients, callTimeout);
+                providers.add(provider);
                 int sharing =
                         own.stream().mapToInt(region -> gatesTo[region]).max().orElseThrow();
                 return new LedgerSource(provider, newGate.apply(new Endpoint(provider, clients, sharing)));
@@ -42,6 +44,11 @@ public final class RegionGates {
 
     public LedgerSource of(int shard) {
         return byShard.get(shard);
+    }
+
+    /** For the calls that are made from now on. */
+    public void setCallTimeout(Duration timeout) {
+        providers.forEach(provider -> provider.setTimeout(timeout));
     }
 
     /** Of all the gates together. */

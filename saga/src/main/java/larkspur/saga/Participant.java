@@ -3,6 +3,7 @@ package larkspur.saga;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import larkspur.rules.Caller;
 import larkspur.rules.Service;
 import larkspur.saga.calls.LedgerSource;
@@ -21,6 +22,11 @@ public record Participant(Service service, Optional<Outlet> outlet, List<LedgerS
     }
 
     public static Participant calling(Caller caller, Provider provider, Gate gate, Duration retryBudget) {
+        return calling(caller, provider, gate, () -> retryBudget);
+    }
+
+    /** Likewise, with a budget that may change. */
+    public static Participant calling(Caller caller, Provider provider, Gate gate, Supplier<Duration> retryBudget) {
         return new Participant(caller, Optional.of(new Outlet(caller, provider, gate, retryBudget)), List.of());
     }
 

@@ -44,7 +44,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private final Set<String> recentWarnings = new HashSet<>();
     private final @Nullable Identity identity;
     private final Channel listener;
-    private final List<InetSocketAddress> listed;
+    private List<InetSocketAddress> listed;
     private IntFunction<@Nullable InetSocketAddress> others = _ -> null;
     private IntConsumer unreachable = _ -> {};
     private Consumer<String> duplicate = this::warn;
@@ -156,6 +156,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
     public InetSocketAddress address() {
         return (InetSocketAddress) listener.localAddress();
+    }
+
+    /** Replaces the addresses that it was made with, for the next connections. */
+    public void relist(List<InetSocketAddress> nodes) {
+        listed = List.copyOf(nodes);
     }
 
     /** Says where the nodes that are not listed are, or null while that is unknown. Such a node can still dial this one. */

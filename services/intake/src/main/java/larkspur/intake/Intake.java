@@ -57,7 +57,7 @@ public final class Intake implements Answerer<Request, Reply> {
 
     private final BulkJobs jobs;
     private final Chores chores;
-    private final Duration keyWindow;
+    private Duration keyWindow;
 
     /**
      * Makes the rules for every shard.
@@ -82,6 +82,12 @@ public final class Intake implements Answerer<Request, Reply> {
 
         this.jobs = new BulkJobs(backlogs);
         this.chores = new Chores(shards);
+        this.keyWindow = keyWindow;
+    }
+
+    /** Replaces those that it was made with. */
+    public void setLimits(long backlogLimit, Duration keyWindow) {
+        backlogs.setLimit(backlogLimit);
         this.keyWindow = keyWindow;
     }
 

@@ -36,12 +36,16 @@ public final class Backlogs {
     /** Every commit of an order writes these, so it keeps only as many as a shard has replicas. */
     private static final int EARLIER_TAKERS = 3;
 
-    private final long clusterLimit;
+    private long clusterLimit;
     private final int shards;
 
     public Backlogs(long clusterLimit, int shards) {
         this.clusterLimit = clusterLimit;
         this.shards = shards;
+    }
+
+    public void setLimit(long clusterLimit) {
+        this.clusterLimit = clusterLimit;
     }
 
     public boolean isFull(Transaction tx) {
