@@ -18,3 +18,7 @@ Keys are then swapped at once. For any other difference the node reads unready u
 removed key, and three of four shards stayed shut. It now also asks `--join`, and the founders that a member there names, and tells each where it is. After a joint restart it also kept old
 settings, so in a cluster that is only starting it first waits for a founder, for its warm-up and 10 s more. That delays each cold start of a cluster whose founders are all off.
 Tests: `ApplicantTest` and `MembershipIT.alsoIfAllHaveMovedToOtherAddresses`.
+
+**Third fix.** A node whose founders came later than that still needed a restart for all but keys, even if only their addresses had changed, and meanwhile went by its old backlog limit. It now takes up the
+limits, the times, the founders' addresses and a provider's new address as it runs. Tests: `MembershipIT.andNewLimitsAndProviderAddressesWithoutARestart`, and the one above, which now wants all four nodes ready.
+A restart is still asked for if the founders have changed to a provider with other records. They refuse that node's connections then, and what it has in memory is of the old records.

@@ -43,7 +43,7 @@ class MembershipIT {
         }
     }
 
-    /** The simulators answer under both names, so only the node's log shows which it calls. */
+    /** The simulators answer under both names, so only the node's log shows the new address. */
     @Test
     void andNewLimitsAndProviderAddressesWithoutARestart() throws Exception {
         try (var cluster = TestCluster.up(dir, "--shards=4", "--warm-up=0s")) {
