@@ -53,10 +53,11 @@ What was left is the first two seconds of a JVM that has loaded and compiled not
 
 **Fix.** `up` gives its founders 6 s of warm-up, which they skip unless the cluster is at work (`--quick-cold-start`), so `up` and a restart of all nodes take no longer. With 3 s, one
 of two rolling restarts still missed the limit, at 262 ms. With 6 s both held.
+At first a founder also wrote its log's 1 GiB then, which held its peers on the same disk up for half a second. It no longer does.
 
-A node that returns to a cluster at work also keeps its port closed until its replicas have leaders, for 3 s at most. The outside check had once seen a waiting read end 1.8 s late at a node
-that had just started. If a replica is still at its gate after those 3 s the port opens even in mid-rehearsal, so that the node can say whom it waits for. A founder on an empty folder now starts its replicas first too.
+A node that returns to a cluster at work also keeps its port closed until its replicas have leaders, for 2 s at most. The outside check had once seen a waiting read end 1.8 s late at a node
+that had just started. If a replica is still at its gate after those 2 s the port opens even in mid-rehearsal, so that the node can say whom it waits for. A founder on an empty folder now starts its replicas first too.
 
 **Tests.** `UnfitLeaderTest`, `LineupTest`, `StartingIT.aFounderOfUpWarmsUpWhenItReturnsButNotWhenAllStart` and `aNodeThatReturnsLooksForItsLeaders…`.
 
-**Cost.** A split vote is repeated a little later. Under `up` a founder's restart takes 6 s longer, and its first one writes the log's 1 GiB. An operator who gives `--warm-up 0s` still gets the slow first seconds.
+**Cost.** A split vote is repeated a little later. Under `up` a founder's restart takes 6 s longer. An operator who gives `--warm-up 0s` still gets the slow first seconds.

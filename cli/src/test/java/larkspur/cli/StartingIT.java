@@ -247,12 +247,12 @@ class StartingIT {
 
     @Test
     void aFounderOfUpWarmsUpWhenItReturnsButNotWhenAllStart() throws Exception {
-        try (var cluster = TestCluster.up(dir, "--shards=1", "--disk-limit=256MiB")) {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
             Path log = Path.of(cluster.node(0).path("log").asString());
-            assertThat(log).content().doesNotContain("Prepared", "Warming up");
+            assertThat(log).content().doesNotContain("Warming up");
             cluster.kill(0);
             cluster.run("up").succeeded();
-            assertThat(log).content().contains("Prepared");
+            assertThat(log).content().contains("Warming up").doesNotContain("Prepared");
         }
     }
 

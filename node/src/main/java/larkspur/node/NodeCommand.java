@@ -80,7 +80,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(
             names = "--quick-cold-start",
-            description = "A founder skips its warm-up unless the cluster is at work, as under `up`.")
+            description =
+                    "A founder writes no log files ahead, and warms up only if the cluster is at work, as under `up`.")
     boolean quickColdStart;
 
     @Option(
@@ -109,8 +110,12 @@ public final class NodeCommand implements Callable<Integer> {
             Optional<Welcome> running = claimAsFounder(settings, security);
             DiskRoom room = new DiskRoom(dataDir, diskLimitBytes);
             boolean clusterWorks = showsClusterAtWork(running);
-            WarmUp begun =
-                    WarmUp.begin(dataDir, room, quickColdStart && !clusterWorks ? Duration.ZERO : warmUp, clusterWorks);
+            WarmUp begun = WarmUp.begin(
+                    dataDir,
+                    room,
+                    quickColdStart && !clusterWorks ? Duration.ZERO : warmUp,
+                    !quickColdStart,
+                    clusterWorks);
             NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun, clusterWorks);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
@@ -123,7 +128,7 @@ public final class NodeCommand implements Callable<Integer> {
             boolean returns = warmUp.isPositive()
                     && !DataFolder.isEmpty(dataDir)
                     && showsClusterAtWork(applicant.enquire(security.members()));
-            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, returns);
+            WarmUp begun = WarmUp.begin(dataDir, room, warmUp, true, returns);
             Welcome welcome = applicant.enter(security.members(), warmUp.plus(START_SKEW));
             NodeSettings settings =
                     checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));

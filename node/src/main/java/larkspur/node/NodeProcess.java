@@ -49,7 +49,7 @@ final class NodeProcess {
     private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
 
     /** Several times as long as it takes to pass the start gates and hear a heartbeat. */
-    private static final Duration PEERS_PATIENCE = Duration.ofSeconds(3);
+    private static final Duration PEERS_PATIENCE = Duration.ofSeconds(2);
 
     private static final Duration LOOK = Duration.ofMillis(20);
 

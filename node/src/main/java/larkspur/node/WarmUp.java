@@ -21,13 +21,13 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
     private static final long REHEARSAL_MARGIN_BYTES = 32 << 20;
 
     /**
-     * Does all that must come before the node's start. The log gets half of the time at most. A slow disk does the rest at later
-     * starts, or as the log grows.
+     * Does all that must come before the node's start.
      *
+     * @param writesLog if so, that gets half of the time at most. A slow disk does the rest at later starts, or as the log grows
      * @param replicasFirst for a node that returns to a cluster at work, whose groups have no vote to spare. Not if all nodes start
      *     together, since each asks the others' HTTP ports for its settings
      */
-    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean replicasFirst)
+    static WarmUp begin(Path dataDir, DiskRoom room, Duration longest, boolean writesLog, boolean replicasFirst)
             throws InterruptedException {
         long startNanos = System.nanoTime();
         // This also refuses at once a folder that another node is using.
@@ -35,7 +35,7 @@ record WarmUp(Path dataDir, DiskRoom room, Duration left) {
             // A node that was stopped in its rehearsal has left these files.
             disk.delete(Rehearsal.FOLDER);
             // Even with no time to add spares, those that a smaller log has no use for must go.
-            prepareLog(disk, room, longest.dividedBy(2));
+            prepareLog(disk, room, writesLog ? longest.dividedBy(2) : Duration.ZERO);
             room.measure();
             WarmUp rest = new WarmUp(dataDir, room, longest.minusNanos(System.nanoTime() - startNanos));
             if (replicasFirst) {

@@ -78,7 +78,7 @@ class DiskRoomTest {
         }
         fill(root.resolve("log-spares"), 50);
         DiskRoom room = new DiskRoom(root, LIMIT);
-        WarmUp.begin(root, room, Duration.ZERO, false);
+        WarmUp.begin(root, room, Duration.ZERO, true, false);
         assertThat(room.isFilling()).isFalse();
     }
 }
