@@ -28,11 +28,13 @@ final class MergePolicy {
 
     private MergePolicy() {}
 
-    /** How many of all a store's files to merge now, from the newest, which is mostly none. The result must fit in the room. */
-    static int due(List<SortedFile> files, long roomBytes, boolean shortOfDisk) {
-        return isWasteful(files, shortOfDisk) && liveBytes(files) < roomBytes
-                ? files.size()
-                : dueBySize(files, roomBytes);
+    /**
+     * How many of all a store's files to merge now, from the newest, which is mostly none. The result must fit in the room.
+     *
+     * @param liveBytes what a merge of all of them would write
+     */
+    static int due(List<SortedFile> files, long liveBytes, long roomBytes, boolean shortOfDisk) {
+        return isWasteful(files, shortOfDisk) && liveBytes < roomBytes ? files.size() : dueBySize(files, roomBytes);
     }
 
     /** Whether enough of a store is dead to merge all of it. */
@@ -50,8 +52,9 @@ final class MergePolicy {
                 || deadBytes >= Math.max(FEWEST_DEAD_BYTES, enoughBytes);
     }
 
-    static long liveBytes(List<SortedFile> files) {
-        return Math.max(0, sum(files, file -> file.sizeBytes - file.deadBytes));
+    /** Dead bytes are estimated, so this may even be negative. */
+    static long estimateLiveBytes(List<SortedFile> files) {
+        return sum(files, file -> file.sizeBytes - file.deadBytes);
     }
 
     /** The same for any run of files, only to have fewer of them. */

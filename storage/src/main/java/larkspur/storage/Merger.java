@@ -44,6 +44,13 @@ final class Merger {
     private final Set<SortedFile> claimed = new HashSet<>();
 
     private final AtomicBoolean putOff = new AtomicBoolean();
+
+    /**
+     * By how much a merge of all files had outgrown its estimate when it failed. Without this it would seem to fit for ever, and
+     * writes would wait for it.
+     */
+    private volatile long underestimateBytes;
+
     private volatile boolean stopped;
     private volatile @Nullable StorageFailure failure;
 
@@ -63,7 +70,7 @@ final class Merger {
     /** It does not touch the disk. */
     void consider() {
         List<SortedFile> all = files.files();
-        if (MergePolicy.due(all, Long.MAX_VALUE, true) > 0) {
+        if (MergePolicy.due(all, 0, Long.MAX_VALUE, true) > 0) {
             usual.ask();
         }
         if (all.size() >= FILES_FOR_RELIEF) {
@@ -100,18 +107,22 @@ final class Merger {
 
     MergeRoom roomForMerge(long spareBytes, boolean shortOfDisk) {
         List<SortedFile> all = files.files();
-        long bytes = Math.max(1, MergePolicy.liveBytes(all) - usual.writtenBytes);
+        long bytes = Math.max(1, liveBytes(all) - usual.writtenBytes);
         if (failure != null || bytes >= spareBytes) {
             return MergeRoom.NONE;
         }
         return new MergeRoom(MergePolicy.isWasteful(all, shortOfDisk) ? bytes : 0, bytes);
     }
 
+    private long liveBytes(List<SortedFile> all) {
+        return Math.max(0, MergePolicy.estimateLiveBytes(all) + underestimateBytes);
+    }
+
     private List<SortedFile> usualInputs() {
         List<SortedFile> all = files.files();
         boolean shortOfDisk = merges.isShortWith(0);
-        int count = MergePolicy.due(all, files.spareBytes(), shortOfDisk);
-        if (count < MergePolicy.due(all, Long.MAX_VALUE, shortOfDisk)) {
+        int count = MergePolicy.due(all, liveBytes(all), files.spareBytes(), shortOfDisk);
+        if (count < MergePolicy.due(all, 0, Long.MAX_VALUE, shortOfDisk)) {
             warnOnce("the disk has no room for it");
         }
         return claimed.isEmpty() ? all.subList(0, count) : List.of();
@@ -146,6 +157,7 @@ final class Merger {
         private final Supplier<List<SortedFile>> choice;
         private final AtomicBoolean asked = new AtomicBoolean();
         volatile long writtenBytes;
+        private long reachedBytes;
 
         Lane(Executor thread, Supplier<List<SortedFile>> choice) {
             this.thread = thread;
@@ -188,16 +200,25 @@ final class Merger {
 
         private @Nullable SortedFile tryToWrite(List<SortedFile> inputs) {
             boolean oldest = inputs.getLast().equals(files.files().getLast());
+            boolean whole = inputs.equals(files.files());
+            reachedBytes = 0;
             try {
                 SortedFile merged = files.write(oldest, writer -> merge(inputs, oldest, writer));
                 // A smaller merge may have been done in place of the one that is still put off.
                 putOff.compareAndSet(oldest, false);
+                if (whole) {
+                    underestimateBytes = 0;
+                }
                 return merged;
             } catch (CancellationException _) {
                 return null;
             } catch (Corruption damage) {
                 throw damage;
             } catch (StorageFailure unwritten) {
+                if (whole) {
+                    underestimateBytes =
+                            Math.max(underestimateBytes, reachedBytes - MergePolicy.estimateLiveBytes(inputs));
+                }
                 warnOnce(String.valueOf(unwritten.getMessage()));
                 return null;
             }
@@ -229,6 +250,7 @@ final class Merger {
         }
 
         private void requireLeaveToGoOn(long sizeBytes) {
+            reachedBytes = sizeBytes;
             if (stopped) {
                 throw new CancellationException();
             }

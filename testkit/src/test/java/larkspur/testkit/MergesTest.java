@@ -15,6 +15,7 @@ import larkspur.storage.Database;
 import larkspur.storage.DiskFull;
 import larkspur.storage.Effect;
 import larkspur.storage.Key;
+import larkspur.storage.MergeRoom;
 import larkspur.storage.Merges;
 import larkspur.storage.Position;
 import larkspur.storage.SortedEngine;
@@ -103,6 +104,30 @@ class MergesTest {
             delete(database, 50, 130);
             assertThat(disk.usedBytes()).isLessThan(300 * KIB);
             assertRowsFrom(database, 130);
+        }
+    }
+
+    /** Each deletion of the range counts its bytes as dead again. Writes wait for a merge that is due and fits. */
+    @Test
+    void aMergeThatOutgrewItsEstimateNoLongerCountsAsFitting() {
+        merges = new Merges(heldUp::add, Runnable::run, _ -> true);
+        SortedEngine engine = new SortedEngine(disk, merges);
+        try (Database database = open(disk)) {
+            insert(database, 500, 10 * KIB);
+            for (int time = 0; time < 4; time++) {
+                write(database, Stream.of(new Effect(Effect.Kind.DELETE_RANGE, key(0), key(100).toByteString())));
+            }
+            disk.setCapacity(disk.usedBytes() + 3000 * KIB);
+            assertThat(engine.roomForMerges(disk.spareBytes(ROWS)).dueBytes()).isPositive();
+            heldUp.remove().run();
+            assertThat(files()).isEqualTo(5);
+            assertThat(engine.roomForMerges(disk.spareBytes(ROWS))).isEqualTo(MergeRoom.NONE);
+
+            disk.setCapacity(disk.usedBytes() + 6000 * KIB);
+            database.retryMerges();
+            heldUp.remove().run();
+            assertThat(files()).isEqualTo(1);
+            assertRowsFrom(database, 100);
         }
     }
 
