@@ -21,3 +21,5 @@ A copy of a running node is then refused too, if the node began a new epoch betw
 **Tests.** `DamagedCopiesTest.nodesWhoseLogsAreNotMountedDoNotServeFromTheirCheckpoints`, `norFromAnotherLogThatLayUnderTheMount` and `aLoneReplicaThatHasHeldDataDoesNotBeginAgainOnEmptyMounts`.
 
 **Cost.** A node that has really lost only its log no longer mends itself. The operator empties its folder, as for any lost disk.
+
+Epochs only put logs in order, which [was not enough](bug-log-of-another-history.md).

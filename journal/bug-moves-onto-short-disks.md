@@ -9,11 +9,10 @@ And when one of four nodes with 92 of 256 MiB free was killed, its repair made a
 
 **Fix.** A move fetches no store that would leave the node short, counting the room to merge it. It waits, and the node's log says why. The same joiner now stops before it is short, and all 100 orders are accepted.
 
-A repair still goes on until the node is short, and so still closed the shop in the second case. That is meant: a third copy of accepted orders comes before new ones. It now leaves twice the
-[margin at which open orders stall](bug-backlog-fills-a-short-disk.md).
+A repair at first still went on until the node was short. It [now waits too](bug-repair-closes-the-shop.md), and a move that waits is called off.
 
 The first version counted the room to merge twice, and a tester showed a drain of two large stores that fitted and never ended. Only what exceeds the node's reserve counts now.
 
-**Tests.** `FullDiskTest.aJoinerTakesNoStoreThatWouldLeaveItShort` and `MergesTest.theRoomToMergeAFurtherStoreCountsOnlyBeyondWhatIsReserved`. The repair's margin has none.
+**Tests.** `FullDiskTest.aJoinerTakesNoStoreThatWouldLeaveItShort` and `MergesTest.theRoomToMergeAFurtherStoreCountsOnlyBeyondWhatIsReserved`.
 
-**Cost.** A move that waits is not called off, and holds up other moves from the same node until the disk is grown or the joiner drained. The smallest disk of a shard still fills first, as orders come.
+**Cost.** The smallest disk of a shard still fills first, as orders come.

@@ -211,3 +211,8 @@ Bug 17's file lists what became stricter. `StartingIT` again requires the last s
 | The outside check takes a release for a cancellation's mark only under a cancellation's key | It had the slip that seed 7000602 showed in the simulation |
 | The outside check holds a run that a restore cut short to no rule about keys or phantom orders | Its first real run failed on both. Only the audit shows an order whose 202 never came, and such a run has none. The closing judge has both rules as before |
 | `JobsTest` and `OperatorActionsTest` lose their shard between the look for a job and its start, where it was down for both | [A keyed start now needs that look](bug-late-shard-takes-later-letters.md). The assertions are the same. The hundred jobs that a shard misses now have no keys |
+
+## A short disk, and the names of stores
+
+`FullDiskTest`'s engine now keeps the room to merge its largest store, as a node does, so it is short sooner. No assertion changed. With the [fix for repairs](bug-repair-closes-the-shop.md) and the old engine, its joiner took a store that
+a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s stores now have a shard in their names, as all real ones do. Nobody else has read these changes.

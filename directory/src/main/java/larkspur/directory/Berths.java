@@ -1,6 +1,7 @@
 package larkspur.directory;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
 import larkspur.replication.Assignment;
@@ -30,6 +31,14 @@ public final class Berths {
     /** Its nodes, and any that it may have added without the map's knowledge. A replica that starts would wait for those. */
     public static List<Integer> nodesNeededBy(Berth berth) {
         return Stream.concat(nodesOf(berth).stream(), stillDropped(berth).stream())
+                .toList();
+    }
+
+    /** Its target, without the nodes that have yet to copy it and have no room for that. */
+    static List<Integer> targetWithRoom(Berth berth, Set<Integer> shortOfDisk) {
+        return berth.getTargetList().stream()
+                .filter(node -> !shortOfDisk.contains(node)
+                        || berth.getRecorded().getVotersList().contains(node))
                 .toList();
     }
 

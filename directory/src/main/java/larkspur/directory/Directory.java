@@ -267,7 +267,7 @@ public final class Directory {
     private Heartbeat heartbeat() {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setProfile(self.profile())
-                .setShortOfDisk(self.shortOfDisk().getAsBoolean());
+                .setShortOfDisk(self.shortOfDisk().getAsBoolean() || stores.refusesNewStores());
         List<Stores.ReplicaStatus> replicas = stores.status();
         if (rebuilding && isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
             rebuilding = false;

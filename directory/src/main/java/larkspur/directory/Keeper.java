@@ -178,7 +178,7 @@ final class Keeper implements Store.Leader {
             goals = Planner.goals(atlas, shortOfDisk);
             List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
         }
-        new Mover(atlas, this::isPresent)
+        new Mover(atlas, this::isPresent, shortOfDisk)
                 .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
                 .forEach((group, target) -> aim(atlas.berth(group), target));
         if (!verdicts.isEmpty()) {

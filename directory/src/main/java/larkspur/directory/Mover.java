@@ -20,14 +20,16 @@ final class Mover {
 
     private final Atlas atlas;
     private final Predicate<Integer> present;
+    private final Set<Integer> shortOfDisk;
     private final Map<Integer, Integer> sending = new HashMap<>();
     private final Map<Integer, Integer> receiving = new HashMap<>();
     private final Set<Integer> newLeaders = new HashSet<>();
 
     /** @param present the node has been heard from lately */
-    Mover(Atlas atlas, Predicate<Integer> present) {
+    Mover(Atlas atlas, Predicate<Integer> present, Set<Integer> shortOfDisk) {
         this.atlas = atlas;
         this.present = present;
+        this.shortOfDisk = shortOfDisk;
     }
 
     /** The groups whose target should change now, and to what. */
@@ -63,10 +65,11 @@ final class Mover {
 
     /** Or its target has become pointless, and may never be reached. */
     private boolean needsRepair(Berth berth) {
-        return berth.getTargetList().stream()
-                .anyMatch(node -> isDead(node)
-                        || (atlas.stateOf(node) == Seat.State.DRAINING
-                                && !berth.getRecorded().getVotersList().contains(node)));
+        return Berths.targetWithRoom(berth, shortOfDisk).size() < berth.getTargetCount()
+                || berth.getTargetList().stream()
+                        .anyMatch(node -> isDead(node)
+                                || (atlas.stateOf(node) == Seat.State.DRAINING
+                                        && !berth.getRecorded().getVotersList().contains(node)));
     }
 
     private boolean isDead(int node) {
@@ -121,12 +124,12 @@ final class Mover {
                 .anyMatch(node -> target.contains(node) && !present.test(node));
     }
 
-    /** A move that can't go on, for want of a majority, a voter or its receiver, takes no turn from the others. */
+    /** A move that can't go on, for want of a majority, a voter, its receiver or room, takes no turn from the others. */
     private void count(Berth berth, List<Integer> target) {
         List<Integer> voters = berth.getRecorded().getVotersList();
         if (2 * voters.stream().filter(present).count() > voters.size() && !awaitsAbsentVoter(berth, target)) {
             target.stream()
-                    .filter(node -> !voters.contains(node) && present.test(node))
+                    .filter(node -> !voters.contains(node) && present.test(node) && !shortOfDisk.contains(node))
                     .forEach(node -> {
                         sending.merge(source(berth), 1, Integer::sum);
                         receiving.merge(node, 1, Integer::sum);

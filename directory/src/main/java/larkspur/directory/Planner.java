@@ -28,7 +28,9 @@ final class Planner {
         int[] held = new int[atlas.seats().size()];
         List<ReplicaSpread> replicas = services.stream()
                 .map(berths -> ReplicaSpread.plan(
-                        berths.stream().map(Berth::getTargetList).toList(),
+                        berths.stream()
+                                .map(berth -> Berths.targetWithRoom(berth, shortOfDisk))
+                                .toList(),
                         hosts(atlas, berths.getFirst().getService(), shortOfDisk),
                         held))
                 .toList();

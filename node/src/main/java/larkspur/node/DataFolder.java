@@ -9,6 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
@@ -17,12 +18,13 @@ import larkspur.directory.v1.Seat;
 import larkspur.platform.PrivateFiles;
 import larkspur.platform.StorageFailure;
 import larkspur.storage.FileDisk;
+import larkspur.storage.StoreFolder;
 
 /** What is done with a node's folder as a whole, before its stores are opened. */
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|storage\\.lock|log|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
 
@@ -41,7 +43,7 @@ public final class DataFolder {
     /** Whether it was ever given to a cluster, by {@link #found} or by another node. */
     public static boolean hasId(Path folder) {
         return folder.resolve(ClusterId.FILE).toFile().length() > 0
-                || hasEntries(folder.resolve("map"))
+                || hasEntry(folder.resolve("map"), _ -> true)
                 || LayoutFile.isOfEarlierRelease(folder);
     }
 
@@ -95,12 +97,15 @@ public final class DataFolder {
         PrivateFiles.restrictContents(folder, OWN_NAMES);
     }
 
+    /** The root of a mount may hold other names than those of segments and stores. */
     private static boolean hasReplicas(Path folder) {
-        return Stream.of("log", "log-damaged", STORES).anyMatch(name -> hasEntries(folder.resolve(name)));
+        return hasEntry(folder.resolve("log"), name -> Character.isDigit(name.charAt(0)))
+                || hasEntry(folder.resolve("log-damaged"), _ -> true)
+                || hasEntry(folder.resolve(STORES), StoreFolder::isNameOfAStore);
     }
 
-    private static boolean hasEntries(Path folder) {
+    private static boolean hasEntry(Path folder, Predicate<String> named) {
         String[] names = folder.toFile().list();
-        return names != null && Stream.of(names).anyMatch(name -> !name.matches("lost\\+found|spares"));
+        return names != null && Stream.of(names).anyMatch(named);
     }
 }

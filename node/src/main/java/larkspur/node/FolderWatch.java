@@ -18,14 +18,21 @@ import java.util.function.Consumer;
 final class FolderWatch {
     private static final Duration PERIOD = Duration.ofMillis(250);
     /** The node keeps the first open, so its file system gives no other file the same key. */
-    private static final List<String> WATCHED = List.of("storage.lock", "log");
+    private static final List<String> WATCHED = List.of("storage.lock", "log", "stores");
 
     private final Path dataDir;
     private final Map<Path, Object> keys = new HashMap<>();
 
     FolderWatch(Path dataDir) {
         this.dataDir = dataDir;
-        WATCHED.stream().map(dataDir::resolve).forEach(path -> keyOf(path).ifPresent(key -> keys.put(path, key)));
+        noteKeys();
+    }
+
+    /** A node that has just joined has no stores yet. */
+    private void noteKeys() {
+        WATCHED.stream()
+                .map(dataDir::resolve)
+                .forEach(path -> keyOf(path).ifPresent(key -> keys.putIfAbsent(path, key)));
     }
 
     /** Calls the listener once, on a thread of its own, with a sentence. */
@@ -43,6 +50,7 @@ final class FolderWatch {
     }
 
     boolean isIntact() {
+        noteKeys();
         return keys.entrySet().stream().allMatch(entry -> keyOf(entry.getKey()).equals(Optional.of(entry.getValue())));
     }
 

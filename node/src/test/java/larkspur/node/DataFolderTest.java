@@ -75,6 +75,24 @@ class DataFolderTest {
     }
 
     @Test
+    void andThatTheStoresAreGoneEvenIfTheyCameAfterTheStart() throws IOException {
+        FolderWatch watch = new FolderWatch(folder);
+        Files.createDirectory(folder.resolve("stores"));
+        assertThat(watch.isIntact()).isTrue();
+        Files.move(folder.resolve("stores"), folder.resolve("elsewhere"));
+        Files.createDirectory(folder.resolve("stores"));
+        assertThat(watch.isIntact()).isFalse();
+    }
+
+    @Test
+    void strayNamesInBareMountPointsAreNoReplicas() throws IOException {
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        Files.createDirectories(folder.resolve("log/.snapshot"));
+        Files.createDirectories(folder.resolve("stores/NOT_MOUNTED"));
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
+    }
+
+    @Test
     void anArchiveThatIsUsedOrCannotBeListedForbidsANewCluster() throws IOException {
         Files.createDirectory(folder.resolve("lost+found"));
         assertThatCode(() -> InitCommand.requireUnused(new FolderVault(folder))).doesNotThrowAnyException();

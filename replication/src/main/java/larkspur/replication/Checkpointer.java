@@ -22,6 +22,7 @@ final class Checkpointer {
     private long frozenAt;
     private double haste;
     private boolean lacksRoom;
+    private long demandedIndex;
 
     Checkpointer(Host host, Rows rows, GroupLog log) {
         this.host = host;
@@ -48,7 +49,15 @@ final class Checkpointer {
         double age = (double) (host.pulse.now() - cleanAt)
                 / host.limits.checkpointAge().dividedBy(Pulse.PERIOD);
         double usual = haste * Math.max(Math.max(memory, (double) entries / MOST_ENTRIES), Math.max(segments, age));
-        return host.pressure.stallsWrites() && canMakeRoom() ? 1 + usual : usual;
+        boolean demanded = rows.checkpoint().index() < demandedIndex;
+        return demanded || (host.pressure.stallsWrites() && canMakeRoom()) ? 1 + usual : usual;
+    }
+
+    /** A peer waits for a snapshot that covers this entry. It asks again if the entry has not been applied yet. */
+    void demand(long index) {
+        if (index <= rows.applied().index()) {
+            demandedIndex = Math.max(demandedIndex, index);
+        }
     }
 
     /** Whether a checkpoint, begun or not, would free some of the log or show a merge what is dead. */

@@ -54,8 +54,9 @@ final class DiskPressure {
         return isShort;
     }
 
-    long marginBytes() {
-        return marginBytes;
+    /** What must be left beside a new store, or the node would be short after its next few writes. */
+    long headroomBytes() {
+        return log.unallocatedBytes() + marginBytes;
     }
 
     boolean stallsWrites() {
@@ -84,8 +85,8 @@ final class DiskPressure {
         // Only a checkpoint shows that a merge is due, and by then it has taken its own room.
         boolean checkpointsHelp = checkpointers.stream().anyMatch(Checkpointer::canMakeRoom);
         long keptBytes = checkpointsHelp ? merges.anyBytes() : merges.dueBytes();
-        long headroomBytes = Math.max(marginBytes, Math.min(leftBytes - merges.anyBytes(), logsSpareBytes));
-        bytesForAPulse = headroomBytes / PULSES_OF_HEADROOM / Math.max(1, checkpointers.size());
+        long writableBytes = Math.max(marginBytes, Math.min(leftBytes - merges.anyBytes(), logsSpareBytes));
+        bytesForAPulse = writableBytes / PULSES_OF_HEADROOM / Math.max(1, checkpointers.size());
         if (leftBytes - keptBytes >= marginBytes && logsSpareBytes >= 0) {
             return Room.ROOM_ENOUGH;
         }

@@ -25,6 +25,10 @@ public final class DiskStores implements AutoCloseable {
     private final ExecutorService reliefMerges = newThread("relief-merges");
     private final Merges merges;
     private final FileDisk disk;
+
+    /** Only for its lock. The log may be a link or a mount, and so be the same for two data folders. */
+    private final FileDisk logFolder;
+
     private final RaftStores stores;
 
     /**
@@ -52,6 +56,7 @@ public final class DiskStores implements AutoCloseable {
             Limits limits,
             LongPredicate shortWith) {
         disk = new FileDisk(folder);
+        logFolder = new FileDisk(folder.resolve("log"));
         merges = new Merges(usualMerges, reliefMerges, shortWith);
         SortedEngine engine = new SortedEngine(disk, merges);
         stores = new RaftStores(new Machine(node, loop, ticker, network, random, disk, engine, this::thread), limits);
@@ -89,6 +94,7 @@ public final class DiskStores implements AutoCloseable {
         stores.closeFiles();
         usualMerges.close();
         reliefMerges.close();
+        logFolder.close();
         disk.close();
     }
 }

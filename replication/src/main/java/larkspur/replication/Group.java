@@ -36,12 +36,6 @@ final class Group {
                 && !Memberships.includes(members(), self);
     }
 
-    /** Whether it has fewer voters than it should, as after a dead one was removed. */
-    boolean lacksACopy() {
-        return Math.min(members().getVotersCount(), assignment.recorded().getVotersCount())
-                < assignment.target().size();
-    }
-
     Membership members() {
         return roster.effective();
     }

@@ -21,6 +21,7 @@ import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
+import larkspur.storage.LogId;
 import larkspur.storage.Rows;
 import larkspur.storage.SharedLog;
 import larkspur.storage.StoreFolder;
@@ -40,6 +41,7 @@ public final class RaftStores implements Stores {
     private final SnapshotFetcher fetcher;
     private final SnapshotSender sender;
     private final Upkeep upkeep;
+    private final LogId logId;
 
     /** Why the log may lack entries. With peers the node is then just one with an old disk, which the start gate makes safe. */
     private final Optional<Corruption> logDamage;
@@ -56,22 +58,19 @@ public final class RaftStores implements Stores {
     private List<Integer> awaited = List.of();
     private Screen screen = (_, _) -> true;
     private List<GroupId> damaged = List.of();
+    private boolean logIdChanged;
 
     /** Recovers the log, which blocks. */
     public RaftStores(Machine machine, Limits limits) {
         SharedLog log = new SharedLog(
                 machine.disk(), Host.worker(machine, "log"), limits.segmentBytes(), limits.keptSegments());
         host = new Host(machine, limits, log);
+        logId = new LogId(machine.disk(), log);
         unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
-        if (unopened.stream().anyMatch(store -> log.isBlank() || lacksItsLog(store))) {
+        whyNotThisLog().ifPresent(reason -> {
             log.close();
-            // Its rows would pass for all that it had. If its peers' logs are away too, the latest orders would be
-            // lost.
-            throw new Corruption(
-                    "The log is missing or empty, or is not the one that stores/ was written with. Nothing has been deleted."
-                            + " Mount the log's disk, or put its files back. If they are lost, use an empty folder once the peers are ready,"
-                            + " or a backup if no peer has a copy");
-        }
+            throw new Corruption(reason);
+        });
         logDamage = log.damage();
         logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));
         unopened.addAll(log.groupsWithEntries());
@@ -82,6 +81,21 @@ public final class RaftStores implements Stores {
         machine.network().listen(Network.Topic.REPLICATION, this::receive);
         machine.network().onUnreachable(node -> List.copyOf(replicas.values()).forEach(replica -> replica.doubt(node)));
         host.pulse.start(machine.loop(), this::onPulse);
+    }
+
+    /** Another log would pass for all that this node had. If its peers' logs are away too, the latest orders would be lost. */
+    private Optional<String> whyNotThisLog() {
+        if (logId.namesAnotherLog() || unopened.stream().anyMatch(store -> host.log.isBlank() || lacksItsLog(store))) {
+            return Optional.of(
+                    "The log is missing or empty, or is not the one that this folder was last used with. Nothing has been deleted."
+                            + " Mount the disks of log/ and stores/, or put their files back. If they are lost, use an empty folder once"
+                            + " the peers are ready, or a backup if no peer has a copy");
+        }
+        return logId.missingFile()
+                .map(file ->
+                        "The log was last used with another data folder, and may be another cluster's. Nothing has been deleted."
+                                + " Put that folder back, or empty log/ and stores/ too once the peers are ready. Only if this log is surely"
+                                + " this node's latest, and no peer has a copy, create the empty file " + file);
     }
 
     /**
@@ -133,7 +147,16 @@ public final class RaftStores implements Stores {
         byName.put(group.name(), replica);
         host.countReplicas(replicas.size());
         host.pressure.update(replicas.values());
+        changeLogIdOnce(replica);
         replica.start();
+    }
+
+    /** Not before the log has entries, or a start that found nothing would shut out the log that was missing. */
+    private void changeLogIdOnce(Replica replica) {
+        if (!logIdChanged && host.log.group(replica.name()).lastIndex() > 0) {
+            logIdChanged = true;
+            logId.change(replica.gate().epoch());
+        }
     }
 
     private void deleteIfDismissed(Replica replica) {
@@ -190,8 +213,16 @@ public final class RaftStores implements Stores {
     }
 
     @Override
+    public boolean refusesNewStores() {
+        return fetcher.refusesNewStores();
+    }
+
+    @Override
     public void handOver(Runnable done) {
         host.leave();
+        // A copy of the log that was taken while the node ran must not pass for the whole.
+        logIdChanged = false;
+        replicas.values().forEach(this::changeLogIdOnce);
         handOvers.add(new HandOver(host.pulse.now() + HAND_OVER_PULSES, done));
         replicas.values().forEach(Replica::leave);
     }
@@ -236,6 +267,7 @@ public final class RaftStores implements Stores {
 
     private void onPulse() {
         host.pressure.update(replicas.values());
+        replicas.values().forEach(this::changeLogIdOnce);
         // A leader that starts may open further stores.
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
         if (host.pulse.isHeartbeat()) {

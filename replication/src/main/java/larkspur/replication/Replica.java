@@ -611,6 +611,10 @@ final class Replica {
         return folder;
     }
 
+    long baseIndex() {
+        return log.base().index();
+    }
+
     int term() {
         return log.term();
     }

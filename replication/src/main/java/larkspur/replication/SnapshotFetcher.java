@@ -52,6 +52,9 @@ final class SnapshotFetcher {
     private final Map<String, Aside> aside = new LinkedHashMap<>();
     private @Nullable Transfer transfer;
 
+    /** The size of the last new store that would have left this node short of disk, for as long as it still would. */
+    private long refusedBytes;
+
     SnapshotFetcher(Host host) {
         this.host = host;
         this.disk = host.machine.disk();
@@ -79,6 +82,10 @@ final class SnapshotFetcher {
         return earlier != null && earlier.restPulses == REST_FOR_ROOM_PULSES;
     }
 
+    boolean refusesNewStores() {
+        return refusedBytes > 0;
+    }
+
     boolean isFetchingFor(Replica replica) {
         return transfer != null && transfer.replica.equals(replica);
     }
@@ -98,6 +105,11 @@ final class SnapshotFetcher {
     void onPulse() {
         if (transfer != null) {
             transfer.onPulse();
+        }
+        if (refusesNewStores()
+                && host.pulse.isSecond()
+                && !host.machine.engine().isShortWith(refusedBytes + host.pressure.headroomBytes(), refusedBytes)) {
+            refusedBytes = 0;
         }
         aside.values().removeIf(each -> {
             boolean expired = host.pulse.now() - each.since > KEPT_ASIDE_PULSES;
@@ -156,8 +168,10 @@ final class SnapshotFetcher {
 
         private Envelope.Builder requestForRound() {
             return Envelope.newBuilder()
-                    .setSnapshotRequest(
-                            SnapshotRequest.newBuilder().setRound(round).setLineage(manifest.getLineage()));
+                    .setSnapshotRequest(SnapshotRequest.newBuilder()
+                            .setRound(round)
+                            .setLineage(manifest.getLineage())
+                            .setLeastIndex(replica.baseIndex()));
         }
 
         private void ask(Envelope.Builder request) {
@@ -224,18 +238,17 @@ final class SnapshotFetcher {
             long wholeBytes = manifest.getFilesList().stream()
                     .mapToLong(Manifest.File::getSize)
                     .sum();
-            boolean isMove = !replica.isVoter() && !replica.group().lacksACopy();
-            // A repair may close the shop, but it leaves open orders the room to finish.
-            long keptBytes = replica.isVoter() ? 0 : 2 * host.pressure.marginBytes();
+            boolean isNew = !replica.isVoter();
+            long headroomBytes = isNew ? host.pressure.headroomBytes() : 0;
             host.snapshotWorker.<Runnable>call(
                     () -> {
                         try {
                             work.run();
                             // A store also needs room to be merged. A node that is short shuts all its shards.
-                            if (isMove && host.machine.engine().isShortWith(wantedBytes, wholeBytes)) {
-                                return () -> waitForRoom("this disk would be short with one more store");
+                            if (isNew && host.machine.engine().isShortWith(wantedBytes + headroomBytes, wholeBytes)) {
+                                return () -> refuse(wholeBytes);
                             }
-                            long missingBytes = wantedBytes + keptBytes - StoreFolder.spareBytes(disk);
+                            long missingBytes = wantedBytes - StoreFolder.spareBytes(disk);
                             if (missingBytes <= 0) {
                                 return then;
                             }
@@ -265,6 +278,11 @@ final class SnapshotFetcher {
             }
         }
 
+        private void refuse(long wholeBytes) {
+            refusedBytes = wholeBytes;
+            waitForRoom("this disk would be short with one more store");
+        }
+
         private void waitForRoom(String reason) {
             LOG.warn("The snapshot of {} is put off, and will be tried again: {}", replica.name(), reason);
             fetched.clear();
@@ -289,7 +307,8 @@ final class SnapshotFetcher {
             } else if (replica.needs(Positions.read(manifest.getPosition()))) {
                 replica.install(manifest.getTerm(), this::installed);
             } else if (replica.status().damaged()) {
-                // It is older than the replica's log. The source's next checkpoint will add what is missing.
+                // It is older than the replica's log. The source has been told so, and its next checkpoint is due at
+                // once.
                 putAside(PATIENCE_PULSES);
             } else {
                 discard();

@@ -74,6 +74,7 @@ final class SnapshotSender {
         Reader reader = new Reader(replica, node);
         Export export = exports.get(reader);
         Rows rows = replica.rows();
+        replica.checkpointer().demand(request.getLeastIndex());
         if (rows != null && (export == null || (!export.busy && supersedes(round, export.round)))) {
             export = new Export(
                     round, host.machine.random().nextLong(), host.machine.loop().nanoTime());

@@ -40,6 +40,9 @@ public interface Stores {
 
     List<ReplicaStatus> status();
 
+    /** Whether a store that it was last given would leave the node short of disk, and so has not been fetched. */
+    boolean refusesNewStores();
+
     /** Hands on every leadership that it can within a few seconds, takes no more, and then runs the task. */
     void handOver(Runnable done);
 

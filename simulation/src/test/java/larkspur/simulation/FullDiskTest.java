@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import larkspur.directory.Berths;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.replication.Limits;
@@ -36,18 +39,28 @@ class FullDiskTest {
         @Override
         public Machine machine(Machine machine) {
             Executor thread = machine.threads().apply("merges");
-            LongPredicate shortWith = bytes -> machine.disk().spareBytes("stores") - bytes < SHORT_BYTES;
-            return machine.with(new SortedEngine(machine.disk(), new Merges(thread, thread, shortWith)));
+            // As on a real node, the room to merge the largest store does not count as free.
+            AtomicReference<Merges> merges = new AtomicReference<>();
+            LongPredicate shortWith =
+                    bytes -> machine.disk().spareBytes("stores") - merges.get().reservedBytes() - bytes < SHORT_BYTES;
+            merges.set(new Merges(thread, thread, shortWith));
+            return machine.with(new SortedEngine(machine.disk(), merges.get()));
         }
     };
 
     private static void withBacklog(Consumer<Shop> script) {
-        withBacklog(_ -> {}, script);
+        withBacklog(NODES.size(), _ -> {}, script);
     }
 
-    private static void withBacklog(Consumer<Exchange.Builder> change, Consumer<Shop> script) {
+    private static void withBacklog(int nodes, Consumer<Exchange.Builder> change, Consumer<Shop> script) {
         Plan plan = Plan.scripted(
-                List.of("", "", ""), 6, 10_000, Duration.ofMinutes(15), Duration.ofSeconds(10), LIMITS, ORDERS);
+                Collections.nCopies(nodes, ""),
+                6,
+                10_000,
+                Duration.ofMinutes(15),
+                Duration.ofSeconds(10),
+                LIMITS,
+                ORDERS);
         Random random = new Random(1);
         Shop.run(plan, REAL_ENGINE, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
@@ -116,7 +129,7 @@ class FullDiskTest {
             var line = order.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0);
             line.setSku("BAD-" + (alike ? "1" : order.getCustomer()));
         };
-        withBacklog(spoil, shop -> {
+        withBacklog(NODES.size(), spoil, shop -> {
             NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 4));
             shop.heal();
             shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','match':'BAD-'}]");
@@ -149,6 +162,37 @@ class FullDiskTest {
             assertThat(disk(shop, JOINER).spareBytes("stores")).isGreaterThan(SHORT_BYTES);
             assertThat(disk(shop, JOINER).usedBytes()).isGreaterThan(4 * MIB);
             disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
+            shop.heal();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a node joins", "the lost node returns", "the disks grow"})
+    void norDoesARepairWhichGoesOnOnceThereIsRoom(String remedy) {
+        int lost = 3;
+        withBacklog(4, _ -> {}, shop -> {
+            Fleet fleet = shop.world.fleet;
+            for (int node : NODES) {
+                disk(shop, node).setCapacity((disk(shop, node).usedBytes() + SHORT_BYTES + 5 * MIB) * 10 / 9);
+            }
+            fleet.cluster().kill(lost);
+            shop.idle(180);
+            assertThat(NODES).allMatch(node -> disk(shop, node).spareBytes("stores") > SHORT_BYTES);
+
+            switch (remedy) {
+                case "a node joins" -> shop.world.caretaker.addLike(fleet.profile(0));
+                case "the lost node returns" -> fleet.cluster().start(lost);
+                default -> NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+            }
+            shop.idle(90);
+            assertThat(fleet.newestMap().berths()).allSatisfy(berth -> {
+                assertThat(Berths.isOnTarget(berth)).isTrue();
+                assertThat(berth.getTargetList()).hasSize(3).allMatch(fleet::isAlive);
+            });
+            NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+            if (!fleet.isAlive(lost)) {
+                fleet.cluster().start(lost);
+            }
             shop.heal();
         });
     }

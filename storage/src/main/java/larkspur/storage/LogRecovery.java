@@ -20,6 +20,9 @@ final class LogRecovery {
     @Nullable
     Corruption damage;
 
+    /** Whether any was found since a segment last restated the groups' votes, so that a later vote may be missing. */
+    boolean votesInDoubt;
+
     /** The last segment that a frame has said the log goes on in. It is whole, and must stay even if it is empty. */
     long promisedNumber;
 
@@ -66,7 +69,8 @@ final class LogRecovery {
 
     private void read(ByteBuffer body, Segment segment, @Nullable Segment previous) {
         int version = Versions.requireUpTo("log", body.get(), SharedLog.VERSION);
-        if (segment.end() == 0) {
+        boolean restates = segment.end() == 0;
+        if (restates) {
             // This tells a bad last frame of the segment before from a torn one, and that segment from a backup's.
             int statedEnd = body.getInt();
             int statedFingerprint = version == 1 ? 0 : body.getInt();
@@ -76,6 +80,7 @@ final class LogRecovery {
                 found(previous.damagedAt(previous.end()));
             }
         }
+        votesInDoubt &= !restates;
         promisedBytes = 0;
         while (body.hasRemaining()) {
             byte[] name = new byte[Byte.toUnsignedInt(body.get())];
@@ -99,6 +104,7 @@ final class LogRecovery {
     }
 
     private void found(Corruption next) {
+        votesInDoubt = true;
         if (damage == null) {
             damage = next;
         }

@@ -37,6 +37,7 @@ public final class SharedLog implements AutoCloseable {
     private final List<GroupLog> unsynced = new ArrayList<>();
     private ByteBuffer frame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
     private final @Nullable Corruption damage;
+    private final boolean votesInDoubt;
     private @Nullable Segment spare;
     private boolean preparingSpare;
 
@@ -56,6 +57,7 @@ public final class SharedLog implements AutoCloseable {
         recovery.run();
         segments.addAll(recovery.segments);
         damage = recovery.damage;
+        votesInDoubt = recovery.votesInDoubt;
         // A spare may be only partly allocated. In a damaged log, a segment may only look like a spare.
         while (damage == null
                 && !segments.isEmpty()
@@ -74,6 +76,11 @@ public final class SharedLog implements AutoCloseable {
     /** What recovery had to pass over, if anything. A group may then have lost entries, as on an old disk. */
     public Optional<Corruption> damage() {
         return Optional.ofNullable(damage);
+    }
+
+    /** Whether that damage may have taken a group's last vote. Each segment restates those. */
+    boolean areVotesInDoubt() {
+        return votesInDoubt;
     }
 
     /** Whether it has never been written to. */
@@ -224,6 +231,16 @@ public final class SharedLog implements AutoCloseable {
                 .skip(FEWEST_SEGMENTS)
                 .mapToLong(segment -> Math.max(segmentBytes, segment.end()))
                 .sum();
+    }
+
+    /** What it has yet to take from its disk before it reuses segments. */
+    public long unallocatedBytes() {
+        return (long) segmentBytes
+                * Math.max(
+                        0,
+                        keptSegments
+                                - segments.size()
+                                - disk.list(SpareSegments.FOLDER).size());
     }
 
     /** See {@link Disk#spareBytes}. */

@@ -1,6 +1,5 @@
 package larkspur.storage;
 
-import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
@@ -24,11 +23,13 @@ public final class StoreFolder {
     private final Disk disk;
     private final Database.Engine engine;
     private final String root;
+    private final NotedNumbers epochs;
 
     public StoreFolder(Disk disk, Database.Engine engine, String store) {
         this.disk = disk;
         this.engine = engine;
         this.root = STORES + "/" + store;
+        this.epochs = new NotedNumbers(disk, root, EPOCH);
     }
 
     /** Where a snapshot is gathered. */
@@ -92,25 +93,16 @@ public final class StoreFolder {
         return reopen();
     }
 
-    /** Notes an epoch that the log durably holds. The name says it all, so that it takes no room and can't be torn. */
+    /** Notes an epoch that the log durably holds. */
     public void noteEpoch(long epoch) {
-        List<Long> earlier = epochs();
-        try {
-            disk.open(path(EPOCH + HexFormat.of().toHexDigits(epoch))).close();
-        } catch (DiskFull _) {
-            return;
+        if (epochs.add(epoch)) {
+            epochs.keepOnly(epoch);
         }
-        earlier.stream()
-                .filter(other -> other != epoch)
-                .forEach(other -> disk.delete(path(EPOCH + HexFormat.of().toHexDigits(other))));
     }
 
     /** Those noted. A crash, or a backup that was copied over the folder, leaves more than one, and earlier releases none. */
     public List<Long> epochs() {
-        return disk.list(root).stream()
-                .filter(name -> name.matches(EPOCH + "\\p{XDigit}{16}"))
-                .map(name -> HexFormat.fromHexDigitsToLong(name.substring(EPOCH.length())))
-                .toList();
+        return epochs.list();
     }
 
     /** How far the rows, which need not be open or sound, had got. */
@@ -166,10 +158,12 @@ public final class StoreFolder {
 
     /** The stores that have a folder. */
     public static List<String> stores(Disk disk) {
-        // The root of a mount has that folder.
-        return disk.list(STORES).stream()
-                .filter(name -> !name.equals("lost+found"))
-                .toList();
+        return disk.list(STORES).stream().filter(StoreFolder::isNameOfAStore).toList();
+    }
+
+    /** The root of a mount may hold other names, such as {@code lost+found} or {@code .snapshot}. A store's ends with its shard. */
+    public static boolean isNameOfAStore(String name) {
+        return name.matches("[a-z]+-[0-9]+");
     }
 
     /** Damage seldom comes alone, and each find by a request stops the node. So a start after one reads the other stores through. */

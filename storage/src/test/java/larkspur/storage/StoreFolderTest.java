@@ -19,7 +19,7 @@ class StoreFolderTest {
     void aStartAfterDamageFindsTheDamageInOtherStoresToo() throws IOException {
         try (FileDisk disk = new FileDisk(root)) {
             SortedEngine engine = new SortedEngine(disk, Fixtures.MERGES);
-            for (String store : List.of("found", "unnoticed", "sound")) {
+            for (String store : List.of("found-0", "unnoticed-0", "sound-0")) {
                 try (Database rows =
                         new StoreFolder(disk, engine, store).recover(true).database()) {
                     Key key = Key.of(ByteString.copyFromUtf8("key"));
@@ -28,21 +28,21 @@ class StoreFolderTest {
                             new Position(1, 1));
                 }
             }
-            for (String name : disk.list("stores/unnoticed/rows")) {
+            for (String name : disk.list("stores/unnoticed-0/rows")) {
                 if (name.endsWith(Database.IMMUTABLE_SUFFIX)) {
-                    Path file = root.resolve("stores/unnoticed/rows/" + name);
+                    Path file = root.resolve("stores/unnoticed-0/rows/" + name);
                     byte[] bytes = Files.readAllBytes(file);
                     bytes[5] ^= 1;
                     Files.write(file, bytes);
                 }
             }
             StoreFolder.inspectAfterDamage(disk, engine);
-            assertThat(disk.list("stores/unnoticed")).doesNotContain("damaged");
+            assertThat(disk.list("stores/unnoticed-0")).doesNotContain("damaged");
 
-            disk.open("stores/found/damaged").close();
+            disk.open("stores/found-0/damaged").close();
             StoreFolder.inspectAfterDamage(disk, engine);
-            assertThat(disk.list("stores/unnoticed")).contains("damaged");
-            assertThat(disk.list("stores/sound")).doesNotContain("damaged");
+            assertThat(disk.list("stores/unnoticed-0")).contains("damaged");
+            assertThat(disk.list("stores/sound-0")).doesNotContain("damaged");
         }
     }
 }

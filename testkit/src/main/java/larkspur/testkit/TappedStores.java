@@ -52,6 +52,11 @@ public abstract class TappedStores implements Stores {
     }
 
     @Override
+    public boolean refusesNewStores() {
+        return real.refusesNewStores();
+    }
+
+    @Override
     public void handOver(Runnable done) {
         real.handOver(done);
     }

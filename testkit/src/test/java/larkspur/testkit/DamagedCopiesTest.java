@@ -3,7 +3,9 @@ package larkspur.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.List;
+import larkspur.replication.Limits;
 import larkspur.storage.Corruption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Damage on more than one disk of a group. The group may stop, but it never goes on without what it acknowledged. */
 class DamagedCopiesTest {
     private static final String ROWS = "stores/test-0/rows";
+    private static final List<String> MOUNTS = List.of("log", "stores");
 
     private final Office office = running(3);
 
@@ -256,6 +259,90 @@ class DamagedCopiesTest {
         office.checkEveryReplica();
     }
 
+    /** Both were copied to other disks, and the originals agree with each other. */
+    @Test
+    void norFromAnOldLogAndOldStoresThatLayUnderTwoMounts() {
+        List<SimulatedDisk> hidden = backUpAll();
+        restartAll();
+        office.run(5);
+        office.nodes.forEach(office.cluster::kill);
+        for (int node : office.nodes) {
+            SimulatedDisk disk = office.cluster.disk(node);
+            SimulatedDisk mounted = disk.backUp();
+            MOUNTS.forEach(disk::delete);
+            hidden.get(node).delete("log-id");
+            disk.overlay(hidden.get(node));
+            for (int start = 0; start < 2; start++) {
+                assertThatThrownBy(() -> office.cluster.start(node)).hasMessageContaining("is not the one");
+            }
+            disk.restore(mounted);
+        }
+        office.nodes.forEach(office.cluster::start);
+        office.checkEveryReplica();
+    }
+
+    /** The log is of a future that a restore has given up, and so has later epochs and terms than any other. */
+    @ParameterizedTest
+    @CsvSource({"false, is not the one", "true, another data folder"})
+    void oneNodeDoesNotStartOnALogOfAnotherHistory(boolean folderIsEmpty, String refusal) {
+        Office future = running(3);
+        for (int start = 0; start < 3; start++) {
+            future.nodes.forEach(future.cluster::kill);
+            future.nodes.forEach(future.cluster::start);
+            future.run(3);
+        }
+        SimulatedDisk hidden = future.cluster.disk(2).backUp();
+        List.of("stores", "log-id").forEach(hidden::delete);
+        office.cluster.kill(2);
+        SimulatedDisk disk = office.cluster.disk(2);
+        SimulatedDisk mounted = disk.backUp();
+        if (folderIsEmpty) {
+            disk.wipe();
+        }
+        disk.delete("log");
+        disk.overlay(hidden);
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining(refusal);
+        }
+        disk.restore(mounted);
+        office.cluster.start(2);
+        office.checkEveryReplica();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan(boolean lacksASegment) {
+        SimulatedDisk disk = office.cluster.disk(2);
+        SimulatedDisk stale = disk.backUp();
+        List.of("stores", "log-id").forEach(stale::delete);
+        if (lacksASegment) {
+            stale.delete("log/" + stale.list("log").get(1));
+            restartAll();
+        }
+        office.run(5);
+        office.cluster.stores(2).handOver(() -> {});
+        office.cluster.kill(2);
+        disk.delete("log");
+        disk.overlay(stale);
+
+        assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("is not the one");
+    }
+
+    /** What it would rebuild there could pass for its state at any later start before the mounts. */
+    @Test
+    void aNodeIsNotRebuiltUnderItsBareMountPoints() {
+        office.cluster.kill(0);
+        SimulatedDisk disk = office.cluster.disk(0);
+        SimulatedDisk mounted = disk.backUp();
+        MOUNTS.forEach(disk::delete);
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> office.cluster.start(0)).hasMessageContaining("The log is missing");
+        }
+        disk.overlay(mounted);
+        office.cluster.start(0);
+        office.checkEveryReplica();
+    }
+
     private List<SimulatedDisk> backUpAll() {
         return office.nodes.stream()
                 .map(node -> office.cluster.disk(node).backUp())
@@ -279,14 +366,15 @@ class DamagedCopiesTest {
         lone.checkEveryReplica();
     }
 
-    @Test
-    void aLoneReplicaBeginsOnAFreshMountForItsStores() {
+    @ParameterizedTest
+    @ValueSource(strings = {"lost+found/fragment", ".snapshot/hourly-0/file", ".keep", "README"})
+    void aLoneReplicaBeginsOnAFreshMountForItsStores(String stray) {
         Office lone = new Office(1, 1, Office.TINY);
         lone.cluster.kill(0);
         SimulatedDisk disk = lone.cluster.disk(0);
         disk.delete("log");
         disk.delete("stores");
-        disk.open("stores/lost+found/fragment").close();
+        disk.open("stores/" + stray).close();
         lone.cluster.start(0);
 
         lone.checkEveryReplica();
@@ -297,6 +385,22 @@ class DamagedCopiesTest {
         office.nodes.stream().map(office.cluster::disk).forEach(disk -> disk.flipBit(oldest(disk, "log"), 20));
         restartAll();
         office.checkEveryReplica();
+    }
+
+    /** What is left of the log begins after the node's own checkpoint, and after those of its peers. */
+    @Test
+    void aDamagedLogIsMadeGoodWithoutWaitingUntilAPeersCheckpointIsDue() {
+        Office unhurried = new Office(1, 3, new Limits(8 << 20, 32, 64 << 20, Duration.ofHours(1), 1 << 16, 48 << 20));
+        unhurried.awaitLeader(0);
+        unhurried.run(5);
+        unhurried.cluster.kill(2);
+        SimulatedDisk disk = unhurried.cluster.disk(2);
+        disk.flipBit(oldest(disk, "log"), 100 * 512 + 20);
+        unhurried.cluster.start(2);
+        assertThat(unhurried.status(2).getFirst().damaged()).isTrue();
+
+        assertThat(unhurried.awaitReady(2)).isLessThan(Duration.ofSeconds(10));
+        unhurried.checkEveryReplica();
     }
 
     @ParameterizedTest

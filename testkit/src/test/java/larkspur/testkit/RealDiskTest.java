@@ -3,6 +3,7 @@ package larkspur.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -71,6 +72,14 @@ class RealDiskTest {
     void aFolderCannotBeUsedTwice() {
         start(0, "shared");
         assertThatThrownBy(() -> start(1, "shared")).hasMessageContaining("is in use");
+    }
+
+    @Test
+    void norCanALogThatTwoFoldersLeadTo() throws IOException {
+        start(0, "node0");
+        Files.createSymbolicLink(
+                Files.createDirectory(root.resolve("node1")).resolve("log"), root.resolve("node0/log"));
+        assertThatThrownBy(() -> start(1, "node1")).hasMessageContaining("log is in use");
     }
 
     private Stores.ReplicaStatus status(int node) {
