@@ -25,6 +25,20 @@ that somebody can be elected.
 | The whole rule | 3, 1 | Holds in all 22 million states |
 | The whole rule | 3, 2 | Stopped unfinished at 183 million states, with no violation |
 
+## Cold starts in the model
+
+A gate may open in a later term than any that it heard of, to depose a leader or by a leap. That model now lets it open in any later term, and with 2 terms and 2 restarts the rule holds in all 36 million states.
+
+[models/cold-start.pml](../models/cold-start.pml) has the conditions as the code has them, and lets any number of disks go back. It has no late messages and no changes of members, and its leap is 3.
+
+| Restarts, elections, entries | Spin |
+|---|---|
+| 2, 2, 3 | Holds in all 37 million states |
+| 2, 2, 4 | Stopped unfinished at 46 million states, in an earlier form of the model, with no violation |
+| All nodes restored at once, 3, 4 | Holds in all 13 million states |
+
+Each of its six parts is needed. A second restore after a cold start takes four restarts, which is beyond these bounds and is left to `ColdStartTest`.
+
 ## What changed from the first rule
 
 - **The floor can go down.** At first a replica kept the highest position that it was told. That may be an uncommitted entry

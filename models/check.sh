@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: models/check.sh [start-gate | membership | twins] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: models/check.sh [start-gate | cold-start | membership | twins] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -34,6 +34,18 @@ start_gate() {
   check 0 "$@"
 }
 
+cold_start() {
+  model=cold-start
+  check 1 "$@" -DNO_DOUBTS_IN_VOTES
+  check 1 "$@" -DNO_DEPOSING
+  check 1 "$@" -DONE_WITNESS
+  check 1 "$@" -DNO_ROW
+  check 1 "$@" -DNO_EPOCHS_IN_VOTES
+  check 1 "$@" -DALL_AT_ONCE -DRESTARTS=0 -DNO_LEAP
+  check 0 "$@" -DALL_AT_ONCE -DRESTARTS=0 -DELECTIONS=3 -DENTRIES=4
+  check 0 "$@"
+}
+
 membership() {
   model=membership
   check 1 "$@" -DNO_ASKING_LEARNERS -DONLY_KEPT
@@ -60,7 +72,8 @@ twins() {
 
 case "${1:-}" in
   start-gate) shift; start_gate "$@" ;;
+  cold-start) shift; cold_start "$@" ;;
   membership) shift; membership "$@" ;;
   twins) shift; twins "$@" ;;
-  *) start_gate "$@"; membership "$@"; twins "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@" ;;
 esac

@@ -216,6 +216,8 @@ active [N] proctype node() {
   :: atomic { !open[_pid] && answered[_pid] == 3 ->
 #ifndef NO_SPENT_VOTE
        term[_pid] = max(term[_pid], highestTerm[_pid]); votedFor[_pid] = _pid;
+       /* To depose a leader, or by a leap. cold-start.pml has the conditions, and here any later term will do. */
+       do :: term[_pid] < TERMS -> term[_pid]++ :: break od;
 #endif
        open[_pid] = true; answered[_pid] = 0; highestTerm[_pid] = 0; latchFloor(_pid) }
 #ifdef ONE_PEER
