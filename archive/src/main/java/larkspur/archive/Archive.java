@@ -16,6 +16,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
+import larkspur.platform.Network;
 import larkspur.platform.ReadRate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,12 +48,19 @@ public final class Archive {
     private final Supplier<Status> status;
 
     /** Sets to work. Without a setup it does nothing, but to say that any archived order is unavailable. */
-    public Archive(Loop loop, RandomGenerator random, MemoryBudget budget, Intakes intakes, Optional<Setup> given) {
+    public Archive(
+            Loop loop,
+            Network network,
+            RandomGenerator random,
+            MemoryBudget budget,
+            Intakes intakes,
+            Optional<Setup> given) {
         this.budget = budget;
         this.rate = new ReadRate(loop);
         this.waits = new Waits(loop, budget);
         reads = new Errands(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
         if (given.isEmpty()) {
+            network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
             reader = null;
             status = () -> new Status(false, 0, 0, reads.failures());
             return;
@@ -63,7 +71,9 @@ public final class Archive {
             makePrivate(loop, folder, writes);
         }
         Labels labels = new Labels(loop, random, intakes, setup.vault(), writes);
-        Archivist archivist = new Archivist(loop, random, intakes, setup, labels, writes);
+        Errands sightings = new Errands(loop, setup.readers(), "This node can't find what another has just archived");
+        Witnesses witnesses = new Witnesses(loop, network, intakes, setup.vault(), labels, sightings);
+        Archivist archivist = new Archivist(loop, random, intakes, setup, labels, witnesses, writes);
         reader = new Reader(loop, new Finder(setup.vault()), reads);
         Restorer restorer = new Restorer(loop, intakes, reader);
         loop.execute(() -> restorer.visitFrom(0));

@@ -22,7 +22,7 @@ import larkspur.platform.Loop;
 import larkspur.rules.Bytes;
 
 /**
- * Sweeps the shards that this node leads, one batch at a time: gather, write and read back, shelve, release. It is an ordinary
+ * Sweeps the shards that this node leads, one batch at a time: gather, write and read back, have a peer find it, shelve, release. It is an ordinary
  * client of intake and stores nothing itself, so it may stop or lose the lead between any two steps. Before the shelving that
  * leaves files which nothing names, and after it orders that are in both places, and are archived again.
  */
@@ -37,22 +37,33 @@ final class Archivist {
     private static final Duration BREATH = Duration.ofMillis(2);
     private static final int RELEASED_AT_ONCE = 128;
 
+    private record Written(Shelve.Builder shelve, ByteString index) {}
+
     private final Loop loop;
     private final RandomGenerator random;
     private final Intakes intakes;
     private final Archive.Setup setup;
     private final Labels labels;
+    private final Witnesses witnesses;
     private final Errands errands;
     private final Map<Integer, Sweep> sweeps = new HashMap<>();
     private int lastShard;
     private long archived;
 
-    Archivist(Loop loop, RandomGenerator random, Intakes intakes, Archive.Setup setup, Labels labels, Errands errands) {
+    Archivist(
+            Loop loop,
+            RandomGenerator random,
+            Intakes intakes,
+            Archive.Setup setup,
+            Labels labels,
+            Witnesses witnesses,
+            Errands errands) {
         this.loop = loop;
         this.random = random;
         this.intakes = intakes;
         this.setup = setup;
         this.labels = labels;
+        this.witnesses = witnesses;
         this.errands = errands;
         loop.execute(this::takeTurn);
     }
@@ -154,7 +165,7 @@ final class Archivist {
                         Labels.require(setup.vault(), archive);
                         List<Slice> slices = packer.add(first.getSlice(), copies);
                         Labels.require(setup.vault(), archive);
-                        return Shelve.newBuilder()
+                        Shelve.Builder shelve = Shelve.newBuilder()
                                 .setArchive(archive)
                                 .setEdition(first.getEdition())
                                 .addAllSlices(slices)
@@ -162,8 +173,21 @@ final class Archivist {
                                         .mapToLong(copy -> new OrderRef(copy.getKey()).stamp())
                                         .max()
                                         .orElseThrow());
+                        return new Written(shelve, Packer.newestIndex(slices.getFirst()));
                     },
-                    written -> written.ifPresentOrElse(this::shelve, this::giveUp));
+                    written -> written.ifPresentOrElse(this::confirm, this::giveUp));
+        }
+
+        private void confirm(Written written) {
+            witnesses.confirm(sweep.shard, written.index, found -> {
+                if (found) {
+                    shelve(written.shelve);
+                } else {
+                    errands.complain("no other node finds what this one has written to " + setup.vault()
+                            + ". It may be a copy of the archive, or their archive may be down");
+                    giveUp();
+                }
+            });
         }
 
         private void shelve(Shelve.Builder shelve) {

@@ -1,5 +1,6 @@
 package larkspur.archive;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.intake.v1.Chore;
@@ -13,6 +14,8 @@ public interface Intakes {
 
     /** A belief, which only spreads the work. Nothing goes wrong if two nodes hold it. */
     boolean leads(int shard);
+
+    List<Integer> nodesOf(int shard);
 
     /** Whether the cluster is this one node. */
     boolean isAlone();

@@ -54,6 +54,11 @@ record Packer(Shelf orders, Shelf indexes, Sizes sizes, ByteString nonce) {
         }
     }
 
+    /** The index file that {@link #add} wrote for a slice that it returned. */
+    static ByteString newestIndex(Slice slice) throws IOException {
+        return Index.parseFrom(slice.getIndex()).getRuns(0).getRoot().getFile();
+    }
+
     /** Returns each order's entry for the index. */
     private List<Entry> storeOrders(List<Copy> batch) throws IOException {
         List<Place> places = new ArrayList<>();

@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.archive.Intakes;
@@ -12,13 +13,17 @@ import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.saga.Saga;
-import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
 import larkspur.saga.transactions.StoreId;
 
 /** Connects the archive and the feed to the runtime. */
 record IntakesView(
-        int self, boolean isAlone, Placement placement, Saga saga, Requests<Request, Reply> intake, DiskWatch filling)
+        int self,
+        boolean isAlone,
+        MapPlacement placement,
+        Saga saga,
+        Requests<Request, Reply> intake,
+        DiskWatch filling)
         implements Intakes, Outboxes {
 
     @Override
@@ -29,6 +34,11 @@ record IntakesView(
     @Override
     public boolean leads(int shard) {
         return saga.leaderOf(new StoreId(Intake.NAME, shard)) == self;
+    }
+
+    @Override
+    public List<Integer> nodesOf(int shard) {
+        return placement.nodesOfShard(shard);
     }
 
     @Override

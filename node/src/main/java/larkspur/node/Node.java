@@ -141,7 +141,8 @@ public record Node(
                 world, Topic.DISK_FILLING, settings.shards(), placement::nodesOfShard, strain.diskFilling());
         IntakesView intakes =
                 new IntakesView(own.id(), settings.nodes().size() == 1, placement, saga, requests, filling);
-        Archive archive = new Archive(world.loop(), world.random(), world.budget(), intakes, archiveSetup);
+        Archive archive =
+                new Archive(world.loop(), world.network(), world.random(), world.budget(), intakes, archiveSetup);
         Feed feed = new Feed(world.loop(), intakes, feedSetup, feedAgreement);
         Elections elections = new Elections(world.loop(), stores);
         Reports reports = new Reports(

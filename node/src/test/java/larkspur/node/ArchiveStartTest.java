@@ -35,6 +35,7 @@ class ArchiveStartTest {
 
         var _ = new Archive(
                 simulation.loop(),
+                simulation.start(0).network(),
                 simulation.newRandom(),
                 new MemoryBudget(MemoryBudget.DEFAULT_HEAP_BYTES),
                 new Silent(),
@@ -63,6 +64,11 @@ class ArchiveStartTest {
         @Override
         public boolean leads(int shard) {
             return false;
+        }
+
+        @Override
+        public List<Integer> nodesOf(int shard) {
+            return List.of(0);
         }
 
         @Override

@@ -24,7 +24,8 @@ public interface Network {
         PROVIDER_REGIONS(7),
         FEED(9),
         SERVICES(10),
-        PROVIDER_LIST(12);
+        PROVIDER_LIST(12),
+        ARCHIVE(15);
 
         public final int number;
 

@@ -68,6 +68,12 @@ final class Vaults {
         troubles.put(node, trouble);
     }
 
+    /** As {@link Trouble#UNMOUNTED}, but under the mount point lies the archive as it is now. */
+    void showCopy(int node) {
+        mountPoints.put(node, new HashMap<>(shared));
+        begin(node, Trouble.UNMOUNTED);
+    }
+
     void end(int node) {
         troubles.remove(node);
     }

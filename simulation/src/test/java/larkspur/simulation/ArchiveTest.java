@@ -284,6 +284,20 @@ class ArchiveTest {
     }
 
     @Test
+    void norDoesACopyOfTheArchiveThatHasItsLabel() {
+        withArchivedOrder((shop, _) -> {
+            shop.world.plan.founders().forEach(shop.world.vaults::showCopy);
+            placeOrders(shop, 5);
+            shop.idle(90);
+            assertThat(ordersOnNodes(shop)).isEqualTo(5);
+
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            awaitOrdersOnNodes(shop, 0);
+            assertThat(list(shop, 100)).hasSize(6);
+        });
+    }
+
+    @Test
     void anyReplicasFillingDiskSendsOrdersEarly() {
         Shop.run(shop -> {
             archiveAfter(shop, Optional.of(Duration.ofDays(7)));
