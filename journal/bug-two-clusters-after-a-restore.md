@@ -12,6 +12,10 @@ confirmed follow it as old disks do. Otherwise the younger history stops, as for
 
 **Test.** `IdentityTest.aRestoreFromBeforeAMoveLeavesOneClusterThoughTheLaterNodesRun`.
 
-**What is left.** Two histories that both work serve side by side for about 5 s. A backup that is restored at addresses which the running cluster has never had can't be found by it.
+**The fix made a bug**, which a new model tester found. Another cluster was founded on the freed machines, with the same secret. A node of that one on an empty folder took the caller's
+id and map, answered 404 for its own cluster's orders, and got sound nodes of both clusters stopped. Whoever is dialled at the address of a node that has left must now show exactly this cluster's id
+in the handshake, which a restored folder has. And a confirmed node is never stopped for the sake of another cluster. Test: `PeerNetworkTest.theAddressOfANodeThatHasLeft…`.
+
+**What is left.** Two histories that both work serve side by side for about 5 s. A backup that is restored at addresses which the running cluster has never had can't be found by it, and nor can one from before clusters had ids.
 
 **Cost.** One node dials retired nodes' addresses for good, up to four times a second. It logs nothing when they don't answer.

@@ -66,9 +66,17 @@ public final class Atlas {
         return Objects.requireNonNull(berths.get(group), "the cluster has no such group");
     }
 
-    /** Whether the node is draining, drained or gone, and so may be switched off for good. */
-    public boolean hasRetired(int node) {
+    /** Whether the node is draining, drained or gone. */
+    boolean hasRetired(int node) {
         return node < seats.size() && (stateOf(node) == Seat.State.DRAINING || stateOf(node) == Seat.State.GONE);
+    }
+
+    /** Whether the node is drained or gone, and so may be switched off for good. */
+    public boolean hasLeft(int node) {
+        return hasRetired(node)
+                && (stateOf(node) == Seat.State.GONE
+                        || berths.values().stream()
+                                .noneMatch(berth -> Berths.nodesNeededBy(berth).contains(node)));
     }
 
     /** A URL keeps its number, until its disk is declared gone. */

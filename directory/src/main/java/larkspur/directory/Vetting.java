@@ -106,6 +106,10 @@ final class Vetting {
      * @param node the other of the two nodes, whichever stamp is its
      */
     boolean prevails(Stamp one, Stamp other, int node) {
+        // Two clusters may both be meant to run.
+        if (other.hasConfirmedMillis() && !ClusterId.agree(one.getCluster(), other.getCluster())) {
+            return false;
+        }
         long apartNanos = loop.nanoTime() - apartSinceNanos.computeIfAbsent(node, _ -> loop.nanoTime());
         return one.hasConfirmedMillis()
                 && one.getLed()

@@ -253,7 +253,7 @@ final class NodeProcess {
         network.locateOthers(id -> Optional.ofNullable(node.directory().peerAddress(id))
                 .map(NodeProcess::peer)
                 .orElse(null));
-        network.excuse(node.directory().atlas()::hasRetired);
+        network.knowLeavers(node.directory().atlas()::hasLeft);
         list.start(() -> node.directory().atlas().seats());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());

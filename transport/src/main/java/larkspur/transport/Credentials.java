@@ -65,6 +65,11 @@ final class Credentials {
         require(terms, other.getTerms());
     }
 
+    /** Stricter than {@link #checkCluster}, which admits a node that has yet to learn its cluster. */
+    boolean isOfOwnCluster(Hello other) {
+        return cluster == null || cluster.text().equals(other.getCluster());
+    }
+
     private static void require(@Nullable Terms own, String other) throws ProtocolException {
         if (own != null && !other.isEmpty()) {
             Optional<String> objection = own.objectionTo(other);

@@ -186,6 +186,12 @@ final class Link extends ByteToMessageDecoder {
 
     private void readHello(byte[] bytes) throws ProtocolException, InvalidProtocolBufferException {
         Hello hello = Hello.parseFrom(bytes);
+        // Its machine may serve another cluster by now, and a node of that one on an empty folder would take this one's
+        // map.
+        if (dialled && peer != null && network.hasLeft.test(peer.node) && !network.credentials.isOfOwnCluster(hello)) {
+            channel.close();
+            return;
+        }
         network.credentials.checkCluster(hello);
         Peer claimed = network.peer(hello.getNode());
         if (claimed == null || (dialled && !claimed.equals(peer))) {

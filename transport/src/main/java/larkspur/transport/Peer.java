@@ -155,7 +155,7 @@ final class Peer {
             return;
         }
         Sockets.connect(network.loop, address, channel -> attempt = network.dialled(channel, this, address), cause -> {
-            if (!network.mayBeOff.test(node)) {
+            if (!network.hasLeft.test(node)) {
                 network.warn("Can't reach node " + node + " at " + Sockets.name(address) + ": " + cause);
             }
             failedToConnect();

@@ -36,7 +36,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     final Credentials credentials;
     final byte[] scratch = new byte[Outflow.PACK_BYTES];
 
-    IntPredicate mayBeOff = _ -> false;
+    IntPredicate hasLeft = _ -> false;
 
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Map<Integer, Receiver> receivers = new HashMap<>();
@@ -168,9 +168,12 @@ public final class PeerNetwork implements Network, AutoCloseable {
         others = addresses;
     }
 
-    /** Says which nodes need not be running, so that a failure to reach them is no cause for a warning. */
-    public void excuse(IntPredicate nodes) {
-        mayBeOff = nodes;
+    /**
+     * Says which nodes have left the cluster. It is no cause for a warning if one can't be reached, and whoever is dialled at its
+     * address must already be of this cluster.
+     */
+    public void knowLeavers(IntPredicate nodes) {
+        hasLeft = nodes;
     }
 
     @Nullable

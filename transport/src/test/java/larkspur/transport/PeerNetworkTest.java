@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -237,6 +238,37 @@ class PeerNetworkTest {
                 awaitLog("Refused node 1: it runs an earlier release (protocol version 2, and this node version 3)."
                         + " The two can't work together: stop all nodes, and upgrade them together");
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "shop, not yet sure"})
+    void theAddressOfANodeThatHasLeftIsUsedOnlyIfThisClustersNodeAnswersThere(String othersCluster) {
+        PeerNetwork zero = start(0);
+        PeerNetwork one = start(1);
+        List<Integer> unreachable = new CopyOnWriteArrayList<>();
+        loop.call(() -> {
+            zero.belongTo(new Lenient("shop"));
+            zero.knowLeavers(node -> node == 1);
+            zero.onUnreachable(unreachable::add);
+            return zero;
+        });
+        farLoop.call(() -> {
+            one.belongTo(new Lenient(othersCluster));
+            return one;
+        });
+        send(zero, 1, "map");
+        await().atMost(Rig.PATIENCE).until(() -> !unreachable.isEmpty() || !heard.isEmpty());
+        assertThat(heard).isEmpty();
+
+        farLoop.execute(() -> one.belongTo(new Lenient("shop")));
+        sendUntilHeard(zero, "map");
+    }
+
+    private record Lenient(String text) implements Terms {
+        @Override
+        public Optional<String> objectionTo(String other) {
+            return Optional.empty();
         }
     }
 
