@@ -3,8 +3,6 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
@@ -72,29 +70,38 @@ final class Closing {
     private void restartAtRest() {
         world.story.tell("all nodes restart, with nothing under way");
         world.story.count("restarts with orders stuck", 1);
-        List<String> before = parkedOrders();
+        List<Letter> before = letters();
         world.fleet.restartAll();
         world.simulation.runUntil(() -> world.fleet.inService().stream().allMatch(world.fleet::isReady), SETTLING_TIME);
         world.simulation.runFor(AFTERMATH);
         comeToRest();
-        List<String> after = parkedOrders();
-        if (!after.equals(before)) {
+        List<Letter> after = letters();
+        List<Letter> due = before.stream()
+                .filter(letter -> after.contains(letter) || !isForNewsOfACapture(letter))
+                .toList();
+        if (!after.equals(due)) {
             failures.add("A restart changed the dead letters from " + before + " to " + after);
         }
     }
 
-    /** But for those that have been charged. Such a letter is for news of the capture, which the look-up brings too. */
-    private List<String> parkedOrders() {
-        Set<String> charged = world.providers.calls().stream()
-                .filter(call -> call.getResult().equals("captured"))
-                .map(Call::getOrder)
-                .collect(Collectors.toSet());
+    /** The look-up brings that news too, so such a letter may go. */
+    private boolean isForNewsOfACapture(Letter letter) {
+        return letter.service().equals("intake")
+                && world.providers.calls().stream()
+                        .anyMatch(call -> call.getOrder().equals(letter.order())
+                                && call.getResult().equals("captured"));
+    }
+
+    private record Letter(String order, String service, String reason) {}
+
+    private List<Letter> letters() {
         return operate("GET", Operators.DEAD_LETTERS, "")
                 .get("dead_letters")
                 .valueStream()
-                .filter(letter -> !charged.contains(letter.get("order").asString()))
-                .map(letter -> letter.get("order").asString() + " "
-                        + letter.get("reason").asString())
+                .map(letter -> new Letter(
+                        letter.get("order").asString(),
+                        letter.get("service").asString(),
+                        letter.get("reason").asString()))
                 .toList();
     }
 
