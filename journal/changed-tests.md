@@ -188,7 +188,9 @@ The stubs of the client's and the load's tests give their errors the API's conte
 
 Independent model testers read most of the changes above, and did not run them. What they found looser was tightened again, but for these: the outside check lets `replays` rise by any amount after one refused capture;
 `StartingIT` no longer asserts that the last start's settings are used; and the tests that now need an operator's word or expect a 503 are as exact, for a weaker promise.
-Nobody has read the changes to `Closing.parkedOrders`, `LostDiskTest`, two cases of `SagaTest`, the one-service case of `BeyondARestoreTest`, or the tightenings that followed those readings.
+An independent model tester of the saga read three more changes. `Closing` left out every dead letter of a charged order, so a restart could have added one; it now lets only intake's letter of such an order go.
+The two cases of `SagaTest` are nearly as strict: a false error before the restore, with none after it, would pass. The one-service case of `BeyondARestoreTest` is stricter, but does not assert that the refused request made no order.
+Nobody has read the change to `LostDiskTest`, or the tightenings that followed those readings.
 
 For [endings that a restore forgets](bug-confirmed-order-cancelled-after-restore.md), three cases now expect the safer answer. In `RestartInOutageTest` a cancellation in an outage of the warehouse gets 503 and succeeds afterwards, and a
 rejected order ends `rejected` where it stayed `stuck`. `SameEndingTest.aRenewalThatWasDeclined…` finds its order stuck in the backlog, since a read of it gets 503. Three cases that were expected to fail moved from `BeyondARestoreTest` to
