@@ -24,3 +24,9 @@ at a time, and holds the rest back during a rest. It rests only between requests
 an order with a key then took 5 to 20 s (`aConnectionRestsAfterEachRequestWithoutAKeyAndNotWithinOneThatHasIt`). Accepting is not slowed, as that would
 let a flood shut out new callers that have keys. With four processes that opened about 800 connections a second, each with 1,100 requests,
 a read with a key on a new connection took 9.7 s before, and 13 ms in the median and 39 ms at worst after. One run each. The test is `StrangersTest.aNewConnectionRestsBeforeItHasTakenMuch`.
+
+**A key on a connection that was resting** still waited for the rest's end, as in a proxy's pool after a health check. The next request is now read all the same. One without a key waits for its answer, so the delay falls on the caller that caused it. One that offers a key is
+handled at once, and a false key gets one request ahead and no more. Beside 1,000 pollers, ten orders took 0.18 to 4.18 s before, and 0.03 s at worst after. One run each. The tests are `StrangersTest.aRequestWithAKeyDoesNotWaitForWhatItsConnectionOwes` and `aFalseKeyGetsOneRequestAheadAndNoMore`.
+
+**Handshakes** waited in one queue, so a flood could delay a new caller by 4,096 of them, or shut it out. Addresses now take turns (`HandshakesTest`). This was reasoned, and not run on real processes. Within one address nothing tells a flood from a storefront until the
+handshake is done, so `norACallerAtItsOwnAddress` is expected to fail.

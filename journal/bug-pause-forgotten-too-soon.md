@@ -10,7 +10,7 @@
 
 **Fix.** A pause lasts for as long as the listener keeps accepting full batches, up to 8,192 connections, and half a second more. The wait for a hang-up includes another read of the sockets.
 
-**Test.** `PausesTest`. The second part has no test of its own, since a simulated loop has no long turns. The tester's script made 593 such orders before, and none in four runs after.
+**Test.** `PausesTest`, and `LateWritesTest` for the second part. The tester's script made 593 such orders before, and none in four runs after.
 
 **Cost.** A node that wakes after 5 s with many connections queued answers writes with 503 until it has read them.
 

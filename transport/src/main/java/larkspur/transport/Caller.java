@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class Caller extends ByteToMessageDecoder {
         /** The server is draining. After the last notice it may refuse further requests. */
         void dismiss(boolean lastNotice);
 
+        /** How many requests are read while it waits its turn as a stranger. More than one only helps if they can overtake each other. */
+        int requestsAhead();
+
         /** Reads the connection if it has room for more, unless the caller {@linkplain Caller#isResting is resting}. */
         void updateReading();
     }
@@ -41,6 +45,10 @@ final class Caller extends ByteToMessageDecoder {
     private boolean vouchedFor;
     private long requests;
     private boolean resting;
+
+    /** While it waits its turn as a stranger, its requests that offer no key. Otherwise null. */
+    private @Nullable List<Runnable> postponed;
+
     private long heldBytes;
     private long heldUnsentBytes;
     private long heldUndecodedBytes;
@@ -98,7 +106,33 @@ final class Caller extends ByteToMessageDecoder {
         requests++;
     }
 
-    /** How many have reached the handler. */
+    /** From now on, a request that offers no key is not handled. */
+    void beginWaiting() {
+        postponed = new ArrayList<>(1);
+    }
+
+    boolean isWaiting() {
+        return postponed != null;
+    }
+
+    void postpone(Runnable handling) {
+        Objects.requireNonNull(postponed).add(handling);
+    }
+
+    void endWaiting() {
+        List<Runnable> due = postponed;
+        postponed = null;
+        if (due != null) {
+            setResting(false);
+            due.forEach(Runnable::run);
+        }
+    }
+
+    int requestsAhead() {
+        return Objects.requireNonNull(protocol).requestsAhead();
+    }
+
+    /** How many have been read whole. */
     long requests() {
         return requests;
     }

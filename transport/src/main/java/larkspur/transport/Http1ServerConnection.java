@@ -154,6 +154,11 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     }
 
     @Override
+    public int requestsAhead() {
+        return 1;
+    }
+
+    @Override
     public void updateReading() {
         caller.channel.config().setAutoRead(!caller.isResting() && (discarding || turns.size() < MAX_PIPELINED));
     }

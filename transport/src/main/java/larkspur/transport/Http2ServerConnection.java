@@ -57,6 +57,12 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
         super.channelWritabilityChanged(ctx);
     }
 
+    /** A page's few files, and the request behind them. */
+    @Override
+    public int requestsAhead() {
+        return 4;
+    }
+
     @Override
     public void updateReading() {
         inflow.pause(caller.isResting() || !channel.isWritable());

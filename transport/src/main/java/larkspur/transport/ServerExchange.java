@@ -78,10 +78,19 @@ abstract class ServerExchange implements Exchange {
             refuse(Unreadable.PLAIN_TEXT);
             return;
         }
+        caller.noteRequest();
+        if (caller.isWaiting() && headers.get("authorization") == null) {
+            holdMemory();
+            caller.postpone(this::handle);
+        } else {
+            handle();
+        }
+    }
+
+    private void handle() {
         setHeld(0);
         if (!abandoned) {
             request = toRequest();
-            caller.noteRequest();
             caller.server.loop.guard(() -> caller.server.handler.handle(this));
         }
     }

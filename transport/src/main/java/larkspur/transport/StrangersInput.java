@@ -12,6 +12,9 @@ import java.util.Queue;
 /**
  * Passes on the input of a caller that has shown no key, a little at a time, and holds the rest back while it rests. One read may
  * bring a thousand requests, which each new connection would otherwise get for nothing.
+ *
+ * <p>A caller that has had its share waits its turn. Its next request is still read, and is handled at once if it offers a key, since a
+ * proxy may send anybody's request on any connection. Only then does it rest.
  */
 final class StrangersInput extends ChannelInboundHandlerAdapter {
     /** A few of the shortest requests. */
@@ -96,29 +99,39 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
         long now = loop.nanoTime();
         owedNanos += now - chargedUntil;
         chargedUntil = now;
-        if (caller.isVouchedFor()
-                || caller.isResting()
-                || caller.hasNeverSpoken()
-                || (caller.requests() == requestsCharged && bytes < GRACE_BYTES)) {
-            return;
+        long requests = caller.requests() - requestsCharged;
+        if (caller.isVouchedFor()) {
+            caller.endWaiting();
+        } else if (caller.isWaiting()) {
+            if (requests >= caller.requestsAhead() || bytes >= GRACE_BYTES) {
+                caller.setResting(true);
+            }
+        } else if (!caller.hasNeverSpoken() && (requests > 0 || bytes >= GRACE_BYTES)) {
+            settle(now);
         }
+    }
+
+    private void settle(long now) {
         Duration rest = strangers.charge(now - owedNanos, now);
         requestsCharged = caller.requests();
         owedNanos = 0;
         passedBytes = 0;
         readBytes = 0;
         if (!rest.isZero()) {
-            caller.setResting(true);
+            caller.beginWaiting();
             loop.schedule(rest, this::wake);
         }
     }
 
     private void wake() {
         strangers.woke();
-        caller.setResting(false);
+        chargedUntil = loop.nanoTime();
+        caller.endWaiting();
+        if (caller.channel.isOpen()) {
+            charge(Math.max(passedBytes, readBytes));
+        }
         ChannelHandlerContext ctx = caller.channel.pipeline().context(this);
         if (ctx != null && !held.isEmpty()) {
-            chargedUntil = loop.nanoTime();
             pass(ctx);
             ctx.fireChannelReadComplete();
         }

@@ -25,9 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
@@ -43,17 +41,11 @@ final class Tls {
 
     private static final Pattern SHORT_NAME = Pattern.compile("\\p{Alpha}([\\p{Alnum}-]{0,61}\\p{Alnum})?");
 
-    /** Several seconds' work. A caller beyond it is turned away. */
-    private static final int MOST_WAITING_HANDSHAKES = 4096;
-
     /** Anybody can start a handshake, and each takes a millisecond or so of arithmetic, which must not be the loop's. */
-    static final Executor CALLERS_HANDSHAKES = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MOST_WAITING_HANDSHAKES),
-            new DefaultThreadFactory("handshakes", true));
+    static final Executor CALLERS_HANDSHAKES =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("handshakes", true));
+
+    private static final Handshakes TURNS = new Handshakes(CALLERS_HANDSHAKES);
 
     private Tls() {}
 
@@ -117,10 +109,13 @@ final class Tls {
 
     /** Lets plain text through, so that its sender can be told what is wrong. */
     static void acceptIfOffered(SslContext context, Channel channel) {
+        Executor turn = channel.remoteAddress() instanceof InetSocketAddress caller
+                ? TURNS.from(caller.getAddress())
+                : CALLERS_HANDSHAKES;
         channel.pipeline().addFirst(new OptionalSslHandler(context) {
             @Override
             protected SslHandler newSslHandler(ChannelHandlerContext ctx, SslContext context) {
-                return untimed(context.newHandler(ctx.alloc(), CALLERS_HANDSHAKES));
+                return untimed(context.newHandler(ctx.alloc(), turn));
             }
         });
     }

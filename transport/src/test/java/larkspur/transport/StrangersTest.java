@@ -2,6 +2,7 @@ package larkspur.transport;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import java.io.IOException;
 import java.net.Socket;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -99,6 +101,72 @@ class StrangersTest {
             }
             assertThat(rests).hasValue(10);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRequestWithAKeyDoesNotWaitForWhatItsConnectionOwes(boolean http2) throws IOException {
+        try (Rig rig = new Rig()) {
+            List<String> handled = new CopyOnWriteArrayList<>();
+            HttpServer server = serveWithEndlessRests(rig, handled);
+            if (http2) {
+                HttpClient client = new Http2Client(rig.loop, Rig.url(server));
+                rig.send(client, HttpRequest.get("/first", Headers.NONE), Rig.PATIENCE)
+                        .join();
+                var waiting = rig.send(client, HttpRequest.get("/second", Headers.NONE), Rig.PATIENCE);
+                rig.send(client, HttpRequest.get("/key", Headers.of("authorization", "good")), Rig.PATIENCE)
+                        .join();
+                waiting.join();
+                assertThat(handled).containsExactly("/first", "/key", "/second");
+            } else {
+                try (Socket socket = Rig.connect(server.address().getPort())) {
+                    write(socket, "/first", "");
+                    write(socket, "/key", "Authorization: good\r\nConnection: close\r\n");
+                    assertThatCode(() -> socket.getInputStream().readAllBytes()).doesNotThrowAnyException();
+                }
+                assertThat(handled).containsExactly("/first", "/key");
+            }
+        }
+    }
+
+    @Test
+    void aFalseKeyGetsOneRequestAheadAndNoMore() throws IOException {
+        try (Rig rig = new Rig()) {
+            List<String> handled = new CopyOnWriteArrayList<>();
+            HttpServer server = serveWithEndlessRests(rig, handled);
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                String request = "GET /false HTTP/1.1\r\nAuthorization: " + "x".repeat(100) + "\r\n\r\n";
+                socket.getOutputStream().write(request.repeat(10).getBytes(ISO_8859_1));
+                assertThat(socket.getInputStream().read()).isPositive();
+                // Another connection's round trip leaves time for all that the server would do.
+                rig.send(new Http2Client(rig.loop, Rig.url(server)), HttpRequest.get("/", Headers.NONE), Rig.PATIENCE)
+                        .join();
+            }
+            assertThat(handled).containsExactly("/false", "/false", "/");
+        }
+    }
+
+    private static HttpServer serveWithEndlessRests(Rig rig, List<String> handled) {
+        HttpServer server = rig.serve(exchange -> {
+            handled.add(exchange.request().path());
+            if ("good".equals(exchange.request().headers().get("authorization"))) {
+                exchange.vouch();
+            }
+            Rig.echo(exchange);
+        });
+        rig.loop.call(() -> server.strangers = new Strangers(0) {
+            @Override
+            Duration charge(long from, long until) {
+                return Duration.ofHours(1);
+            }
+        });
+        return server;
+    }
+
+    /** Longer than one slice of input. */
+    private static void write(Socket socket, String path, String fields) throws IOException {
+        String head = "GET " + path + " HTTP/1.1\r\nHost: " + "x".repeat(100) + "\r\n" + fields + "\r\n";
+        socket.getOutputStream().write(head.getBytes(ISO_8859_1));
     }
 
     /** A timer never runs early, so a slow machine can only lengthen the rest. */
