@@ -138,7 +138,7 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 | `RestoreTest` allows a cancelled order one more hold if payment had never heard of it, and asks later | The mark is only at the warehouse. Orders now stick before their look-up | Commands at once after a restore are no longer sent there | Open |
 | `GrowthTest` without stalled writes | It failed 2 of 30 seeds at e63b189 | A fault was taken out | A second test has the stalls, and up to 60 s more for orders to leave |
 | `RandomFaultsTest` plants its late sync under 200 cuts of power, not 20 | The old log gave up everything over one lost frame, so 20 caught it in 20 of 20 seeds, and now in 11 | It is a changed workload, and shows a tenth of the sensitivity | Replaced: the sound cluster and the planted one both play the 20 cuts on all 25 seeds, and at least a fifth must lose an acknowledged write |
-| `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | Open |
+| `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | The 25 s are back, as [the system was at fault](bug-throttled-order-waits-twice.md) |
 | The simulation's shoppers always send a `Fencing-Token` | Bug 10 | Seeds no longer cover callers without one | A quarter of the customers now send none |
 
 `DirectoryTest.onlyAnOperatorsWordEndsTheWaitForADestroyedNode` asserted that `gone` ends a restarted replica's wait, which is the step that lost orders (bug-08-unsafe-gone.md). Its successor asserts that

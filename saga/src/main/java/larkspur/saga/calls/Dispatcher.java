@@ -234,7 +234,8 @@ public final class Dispatcher {
 
     /** A task that was in flight has been throttled. If that goes on it stands aside, so as not to take every turn of its queue. */
     void throttled(Task task) {
-        long wait = Gate.waitMillisAfter(task.throttles);
+        // A call in doubt spends the other half between its look-up and its next key.
+        long wait = Gate.waitMillisAfter(task.throttles) / (task.call.inDoubt() ? 2 : 1);
         if (wait == 0) {
             putBack(task);
         } else {
@@ -246,8 +247,8 @@ public final class Dispatcher {
     /** A task in flight has had its key closed. Its call follows after a pause, which grows for as long as it has no luck. */
     void closed(Task task) {
         land(task);
-        long pause = Math.clamp(failingMillis(task) / FAILING_PER_PAUSE, LEAST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
-        waitIn(Lane.SECOND, task, jittered(task, Math.max(pause, Gate.waitMillisAfter(task.throttles))));
+        long pause = Math.max(failingMillis(task) / FAILING_PER_PAUSE, Gate.waitMillisAfter(task.throttles) / 2);
+        waitIn(Lane.SECOND, task, jittered(task, Math.clamp(pause, LEAST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS)));
     }
 
     private static long jittered(Task task, long millis) {
