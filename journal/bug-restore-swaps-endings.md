@@ -18,9 +18,12 @@ Seed 701489 then showed a stuck order that a decline's mark rejected with `repla
 
 **Tests.** `SameEndingTest`.
 
-**Cost.** After a restart of all nodes, an order that got stuck since then can't be cancelled while either provider is down, and a declined order stays pending until both providers have answered, for five minutes at most. Each decline then takes two more look-ups. A decline in a replay takes two more calls. One more error code, and one more field in an open order.
+**Cost.** After a restart of all nodes, an order that got stuck since then can't be cancelled while either provider is down, and a declined order stays pending until both providers have answered, for five minutes at most. Each decline then takes one or two more look-ups. A decline in a replay takes two more calls. One more error code, and one more field in an open order.
 
 **What the fix broke.** An independent model tester of this change restarted 16,000 waiting orders, half to be declined, at a payment provider that took 100 calls a second. 66 declined orders got stuck, because their look-ups had no turn in five minutes. A
-rejection now stands after that time, and fresh news from the warehouse doesn't wait at all (`RestartInOutageTest.aDeclineWhoseLookUpGetsNoAnswerNeedsNoOperator`). In that tester's run the extra look-ups also slowed the backlog: 8,293 orders had settled at 376 s, against 12,211. That cost remains. In my one run after the repair none got stuck, but only 6,867 had settled at 376 s, although 11,180 had been authorized or declined: look-ups that are late are partly asked twice, and the declines wait for them.
+rejection now stands after that time, and fresh news from the warehouse doesn't wait at all (`RestartInOutageTest.aDeclineWhoseLookUpGetsNoAnswerNeedsNoOperator`). In that tester's run the extra look-ups also slowed the backlog: 8,293 orders had settled at 376 s, against 12,211. In my one run after the repair none got stuck, but only 6,867 had settled at 376 s, although 11,180 had been authorized or declined: look-ups that are late are partly asked twice, and the declines wait for them.
+
+Payment's step has just read its own ledger, so the second look-up there was waste. Its news of a decline now says if that showed no hold, and intake then asks only the warehouse. If that knows nothing of the order, it is rejected. Any other answer, or none, leaves it to the whole look-up.
+The same script then settled 12,393 orders in 377 s, in one run. The test is `RestartInOutageTest.aDeclineAfterARestartCostsPaymentOneLookUp`, which counted 153 requests for 50 orders before. A restart still doubles that backlog's requests to payment, as the step's own look-ups can't be spared.
 
 **What is left.** A declined order whose cancellation only the warehouse knows ends `rejected` if its look-up takes over five minutes. An ending of which no provider has a trace is lost with the time since the backup: a cancellation whose marks had not arrived. A rejection in a replay can still become `cancelled` if its trace had not reached the other provider, the one that turned it down is down after the restore, and an operator cancels the order.

@@ -53,7 +53,8 @@ final class EventFormat {
             case Replayed replayed -> encode(replayed, out);
             case PaymentAuthorized(long expiresAt) ->
                 out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
-            case PaymentDeclined _ -> out.getPaymentDeclinedBuilder();
+            case PaymentDeclined(boolean neverHeld) ->
+                out.getPaymentDeclinedBuilder().setNeverHeld(neverHeld);
             case PaymentCaptured _ -> out.getPaymentCapturedBuilder();
             case HoldReleased _ -> out.getHoldReleasedBuilder();
             case HoldRenewed(long expiresAt) -> out.getHoldRenewedBuilder().setHoldExpiresAt(expiresAt);
@@ -127,7 +128,7 @@ final class EventFormat {
             case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed());
             case PAYMENT_AUTHORIZED ->
                 new PaymentAuthorized(in.getPaymentAuthorized().getHoldExpiresAt());
-            case PAYMENT_DECLINED -> new PaymentDeclined();
+            case PAYMENT_DECLINED -> new PaymentDeclined(in.getPaymentDeclined().getNeverHeld());
             case PAYMENT_CAPTURED -> new PaymentCaptured();
             case HOLD_RELEASED -> new HoldReleased();
             case HOLD_RENEWED -> new HoldRenewed(in.getHoldRenewed().getHoldExpiresAt());

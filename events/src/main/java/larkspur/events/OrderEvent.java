@@ -54,7 +54,8 @@ public sealed interface OrderEvent extends Message.Payload {
     // From payment.
     record PaymentAuthorized(long holdExpiresAt) implements OrderEvent {}
 
-    record PaymentDeclined() implements OrderEvent {}
+    /** It is {@code neverHeld} if payment's provider has shown, since the last cold start, that the order had no hold. */
+    record PaymentDeclined(boolean neverHeld) implements OrderEvent {}
 
     record PaymentCaptured() implements OrderEvent {}
 

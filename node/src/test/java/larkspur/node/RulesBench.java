@@ -358,6 +358,11 @@ final class RulesBench {
         }
 
         @Override
+        public void lookUpAt(int provider, Subject subject, long token) {
+            lookUps.add(subject);
+        }
+
+        @Override
         public int incarnation() {
             return incarnation;
         }

@@ -42,6 +42,9 @@ public interface Transaction extends Rows {
      */
     void lookUp(Subject subject, long token);
 
+    /** The same at one provider, by its place among those that the service consults. */
+    void lookUpAt(int provider, Subject subject, long token);
+
     /**
      * From 1, and one more after each cold start: a start with no replica having stayed up. The disks may then be old copies, so
      * what was written in an earlier incarnation may be behind what the providers have done.

@@ -138,6 +138,11 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         partialLookUps.watch(subject.key());
     }
 
+    @Override
+    public void lookUpAt(int provider, Slot subject, long token) {
+        partialLookUps.add(provider, subject, token);
+    }
+
     private void upkeep() {
         if (!store.isCurrent()) {
             return;

@@ -129,7 +129,6 @@ class BadOrdersTest {
         Shop.run(PLAN, limiter, shop -> {
             sell(shop, 8, _ -> false);
             assertChargedWithin(slack * AT_ONCE_MICROS, shop, sell(shop, 25, order -> order < throttled));
-            sell(shop, 15, _ -> false);
             assertThat(shop.backlog("stuck")).isEqualTo(operation.equals("capture") ? 0 : throttled);
             limiter.lifted = true;
         });
@@ -205,6 +204,24 @@ class BadOrdersTest {
             sell(shop, 2, each -> each % 2 == 0);
             assertThat(shop.read(order).getCharge()).isEqualTo("charged");
             shop.heal();
+        });
+    }
+
+    /** The retries' share is ten a second, so most of these orders get no call for rounds on end. */
+    @Test
+    void anOrderThatWaitsForTheRetriesShareCountsItsRounds() {
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(2), CUSTOMERS), Plant.NONE, shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','match':'" + BAD_TOKEN + "'}]");
+            sell(shop, 6, order -> order % 50 != 0);
+            Exchange.Builder bad = shop.world.shoppers.newOrder(BAD_CUSTOMER);
+            bad.getPlaceBuilder().setPaymentToken(BAD_TOKEN);
+            bad.getPlaceBuilder().getContentsBuilder().getLinesBuilder(0).setSku(Shoppers.FRAGILE_SKU);
+            SeenOrder order = shop.ask(bad).getOrders(0);
+            shop.idle(16);
+
+            assertThat(shop.read(order).getAttempt()).isEqualTo(5);
+            shop.heal();
+            shop.idle(60);
         });
     }
 

@@ -187,6 +187,28 @@ class RestartInOutageTest {
         });
     }
 
+    /** Payment's capacity is what a backlog waits for. */
+    @Test
+    void aDeclineAfterARestartCostsPaymentOneLookUp() {
+        int orders = 50;
+        Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), orders + 1), Plant.NONE, shop -> {
+            shop.fail("refuse authorize");
+            for (String customer : shop.world.shoppers.customers().subList(1, orders + 1)) {
+                Exchange.Builder request = shop.world.shoppers.newOrder(customer);
+                request.getPlaceBuilder().setPaymentToken("tok_decline");
+                shop.ask(request);
+            }
+            shop.idle(5);
+            long before = shop.world.providers.callsTo(PAYMENT);
+            shop.world.backups.restore(shop.world.backups.take(), shop::heal);
+            shop.awaitNodes();
+            shop.idle(10);
+
+            assertThat(shop.backlog("settled")).isEqualTo(orders);
+            assertThat(shop.world.providers.callsTo(PAYMENT) - before).isLessThan(2 * orders + orders / 5);
+        });
+    }
+
     /** Each time that it is handled, it is written anew. */
     @Test
     void newsThatWaitsForALookUpBacksOff() {

@@ -196,7 +196,11 @@ class UncheckedClockTest {
                 shop.awaitNodes();
             }
             shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
-            shop.idle(420);
+            shop.idle(120);
+            assertThat(shop.read(order))
+                    .extracting(SeenOrder::getStatus, SeenOrder::getReason)
+                    .containsExactly("pending", "delayed");
+            shop.idle(300);
 
             assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
             shop.heal();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import larkspur.rules.Service;
 import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.Slot;
 
 /** A look-up needs every provider. If it stays unanswered, this gets a service what the providers that are up can tell it. */
 public final class PartialLookUps {
@@ -33,6 +34,11 @@ public final class PartialLookUps {
         if (askedMillis.size() < MOST) {
             askedMillis.putIfAbsent(subject, store.elapsedMillis());
         }
+    }
+
+    /** The service needs only this provider's answer. */
+    public void add(int provider, Slot subject, long token) {
+        providers.get(provider).add(subject, token);
     }
 
     public void upkeep() {

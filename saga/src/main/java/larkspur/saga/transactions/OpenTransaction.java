@@ -212,6 +212,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public void lookUpAt(int provider, Subject subject, long token) {
+        afterWrites = with(afterWrites, () -> store.outputs().lookUpAt(provider, (Slot) subject, token));
+    }
+
+    @Override
     public void awaitChange(Subject subject) {
         awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, subject.key()), _ -> true));
     }

@@ -38,6 +38,8 @@ public final class ServiceStore {
         void call(Slot subject, Call call);
 
         void lookUp(Slot subject, long token);
+
+        void lookUpAt(int provider, Slot subject, long token);
     }
 
     private final Surroundings world;

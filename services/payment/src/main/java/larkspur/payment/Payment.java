@@ -52,7 +52,7 @@ public final class Payment implements StepRules {
                         request.renewedIn() == 0
                                 ? new PaymentAuthorized(verdict.getExpiresAt())
                                 : new HoldRenewed(verdict.getExpiresAt()));
-            case DECLINED -> new Rejected(new PaymentDeclined());
+            case DECLINED -> new Rejected(new PaymentDeclined(false));
             case CAPTURED -> new Succeeded(new PaymentCaptured());
             case VOIDED, NOTHING -> new Undone();
             case NO_HOLD -> new Lapsed();

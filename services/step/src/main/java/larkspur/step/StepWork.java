@@ -9,6 +9,7 @@ import larkspur.events.Mark;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FoundCalledOff;
+import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
@@ -105,7 +106,9 @@ public final class StepWork {
                             "the hold was gone before its capture, and the card was declined when it was authorized again");
                 } else {
                     step.remove();
-                    publishOutcome(event);
+                    // Only a look-up that showed no hold lets payment catch up.
+                    boolean neverHeld = step.hold.warehouseUnchecked() && !step.behind && step.replay == 0;
+                    publishOutcome(neverHeld ? new PaymentDeclined(true) : event);
                 }
             }
             case StepRules.Undone _ -> new Undoing(step).undone(call, true);

@@ -1,6 +1,7 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import java.util.OptionalLong;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.Steps;
@@ -20,6 +21,9 @@ import larkspur.rules.v1.OutageClock;
 final class Attempts {
     /** A running outage clock is never this late. One that is has stood still, as while all nodes were down. */
     private static final long TICK_SLACK_MILLIS = 2000;
+
+    /** Time for a call that leaves when it is due to fail, and for its news to come. */
+    private static final long NEWS_SLACK_MILLIS = 1000;
 
     private Attempts() {}
 
@@ -72,8 +76,21 @@ final class Attempts {
     static void carryOn(Transaction tx, OrderState order) {
         order.reason = Reason.NO_REASON;
         order.nextAttemptAt = 0;
+        order.failingSince = 0;
         order.countsOnPayment = order.isRenewing();
         countNow(tx, order, clock(tx, countedStep(order)));
+    }
+
+    /** The step's provider has answered, so the order no longer waits for that one. An outage there still counts for all. */
+    static void stopBlaming(StoredOrder order, Step step) {
+        Transaction tx = order.tx();
+        OrderState state = order.state();
+        if (state.isMoving()
+                && countedStep(state) == step
+                && !clock(tx, step).getDown()
+                && settled(tx, order.subject().key(), state).reason == Steps.unavailable(step)) {
+            order.change(next -> carryOn(tx, next));
+        }
     }
 
     /** The order's own call has failed. */
@@ -82,6 +99,25 @@ final class Attempts {
         order.countedAt = tx.wallMillis();
         order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
         order.nextAttemptAt = delay.nextAttemptAt();
+        order.failingSince = Math.max(1, tx.elapsedMillis() - delay.failingMillis());
+    }
+
+    /**
+     * Once its own call has failed, an order's rounds go by although the gate may allow it no call and no outage clock runs. Returns
+     * the time until one ends with no news, which may be past.
+     */
+    static OptionalLong millisUntilSilentRound(Transaction tx, ByteString key, OrderState order) {
+        if (!order.isMoving() || order.failingSince == 0) {
+            return OptionalLong.empty();
+        }
+        long roundEnds = Backoff.of(key).nextAttemptAt(settled(tx, key, order).failingMillis);
+        return OptionalLong.of(order.failingSince + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
+    }
+
+    static void countSilentRounds(Transaction tx, OrderState order) {
+        order.failingMillis = tx.elapsedMillis() - order.failingSince;
+        order.nextAttemptAt = 0;
+        countNow(tx, order, clock(tx, countedStep(order)));
     }
 
     /** The clock ticks four times a second, but changes what a reader sees only when it starts, stops or ends a round. */

@@ -82,7 +82,8 @@ enum OrderLayout implements Layout<OrderState> {
                 .number(order.unsentFromTry)
                 .number(order.replayAskedIn)
                 .flag(order.owesLeap)
-                .flag(order.holdUntimed);
+                .flag(order.holdUntimed)
+                .number(order.failingSince);
     }
 
     @Override
@@ -132,6 +133,7 @@ enum OrderLayout implements Layout<OrderState> {
             order.replayAskedIn = record.count();
             order.owesLeap = record.flag();
             order.holdUntimed = record.flag();
+            order.failingSince = record.number();
         }
         return order;
     }
@@ -178,6 +180,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.outageChanges = open.getOutageChanges();
         order.countedAt = open.getCountedAt();
         order.nextAttemptAt = open.getNextAttemptAt();
+        order.failingSince = open.getFailingSince();
         order.reconciled = open.getReconciled();
         order.parkedClean = open.getParkedClean();
         order.parkedBeforeTry = open.getParkedBeforeTry();
@@ -234,6 +237,7 @@ enum OrderLayout implements Layout<OrderState> {
                     .setOutageChanges(order.outageChanges)
                     .setCountedAt(order.countedAt)
                     .setNextAttemptAt(order.nextAttemptAt)
+                    .setFailingSince(order.failingSince)
                     .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
                     .setParkedBeforeTry(order.nextTry())

@@ -82,6 +82,9 @@ final class OrderState implements Cloneable {
 
     long nextAttemptAt;
 
+    /** On the store's elapsed time, or 0 unless a call of its own has failed in this step. */
+    long failingSince;
+
     /** The readings above are of payment's outage clock, whatever its step. */
     boolean countsOnPayment;
 
@@ -186,6 +189,7 @@ final class OrderState implements Cloneable {
         outageChanges = 0;
         countedAt = 0;
         nextAttemptAt = 0;
+        failingSince = 0;
         countsOnPayment = false;
         renewal = null;
         unchargedIn = 0;

@@ -24,6 +24,9 @@ final class Overdue {
         return LongStream.of(
                         state.hasHoldThatMayLapse() ? state.holdExpiresAt - order.providerMillis() : 0,
                         state.nextAttemptAt - now,
+                        Attempts.millisUntilSilentRound(
+                                        order.tx(), order.subject().key(), state)
+                                .orElse(0),
                         state.isMoving() ? state.countedAt + LONGEST_SILENCE_MILLIS - now : 0)
                 .filter(millis -> millis > 0)
                 .min();
@@ -41,7 +44,12 @@ final class Overdue {
         if (heard && state.hasHoldThatMayLapse() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis())) {
             order.change(next -> next.hold = Hold.UNKNOWN);
         }
-        if (Attempts.hasPassedNextAttempt(tx, order.subject().key(), state)) {
+        if (Attempts.millisUntilSilentRound(tx, order.subject().key(), order.state())
+                        .orElse(1)
+                <= 0) {
+            order.change(next -> Attempts.countSilentRounds(tx, next));
+        }
+        if (Attempts.hasPassedNextAttempt(tx, order.subject().key(), order.state())) {
             order.change(next -> next.nextAttemptAt = 0);
         }
         // After the clock has been set back, the wait is of unknown length.

@@ -70,9 +70,7 @@ public final class Progress {
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
         on(FoundCalledOff.class, (order, found) -> Rejections.calledOff(order, found.declined()));
-        reactions.on(
-                PaymentDeclined.class,
-                (work, _) -> Rejections.turnedDown(work, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED));
+        reactions.on(PaymentDeclined.class, Rejections::declined);
         reactions.on(
                 OutOfStock.class,
                 (work, _) -> Rejections.turnedDown(work, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));

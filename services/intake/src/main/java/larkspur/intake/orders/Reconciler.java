@@ -216,6 +216,10 @@ public final class Reconciler {
 
     /** Takes the providers' answer to a look-up that was asked for when the order had the given version. */
     public static void lookedUp(StoredOrder order, long version, Ledger shown) {
+        if (version == Rejections.AFTER_A_DECLINE) {
+            Rejections.lookedUpAfterDecline(order, shown);
+            return;
+        }
         if (version == Service.ONE_PROVIDER) {
             // A capture follows a booking. So whichever provider this is, it would show one of the two.
             if (doubtsCharge(order)
@@ -308,6 +312,7 @@ public final class Reconciler {
         if (order.state().step.getNumber() < step.getNumber()) {
             order.change(state -> Progress.reach(order, state, step));
         }
+        Attempts.stopBlaming(order, step);
         if (!check(order)) {
             // Its answer tells this node the provider's time.
             order.tx().lookUp(order.subject(), order.state().version);

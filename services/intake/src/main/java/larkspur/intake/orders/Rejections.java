@@ -1,6 +1,8 @@
 package larkspur.intake.orders;
 
 import java.util.Objects;
+import larkspur.events.Ledger;
+import larkspur.events.OrderEvent.PaymentDeclined;
 import larkspur.events.OrderWork;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
@@ -12,7 +14,40 @@ import larkspur.rules.Message;
 
 /** Decides what the news that a provider has turned an order down does: it rejects the order, unless that had another ending before a restore. */
 final class Rejections {
+    /** The token of the warehouse's answer about a declined order. */
+    static final long AFTER_A_DECLINE = -2;
+
+    /** Its place among the providers that intake consults. */
+    private static final int WAREHOUSE = 1;
+
     private Rejections() {}
+
+    /**
+     * After a cold start a whole backlog may be declined, and must not cost payment's provider a second look-up for each order. If payment
+     * has just made one, only the warehouse is asked. Unless that settles it, the news comes again and takes the long way.
+     */
+    static void declined(OrderWork work, PaymentDeclined declined) {
+        Message news = Objects.requireNonNull(work.cause());
+        if (declined.neverHeld()
+                && !news.isOld()
+                && !news.isRepeated()
+                && awaitsOnlyTheWarehouse(StoredOrder.get(work.tx(), work.subject()))) {
+            work.tx().lookUpAt(WAREHOUSE, work.subject(), AFTER_A_DECLINE);
+            work.tx().defer(news);
+        } else {
+            turnedDown(work, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED);
+        }
+    }
+
+    static void lookedUpAfterDecline(StoredOrder order, Ledger warehouses) {
+        if (warehouses.verdicts().isEmpty() && awaitsOnlyTheWarehouse(order)) {
+            reject(order, Step.PAYMENT, Outcome.DECLINED, Reason.PAYMENT_DECLINED);
+        }
+    }
+
+    private static boolean awaitsOnlyTheWarehouse(StoredOrder order) {
+        return order.state().isMoving() && order.state().replays == 0 && Reconciler.isBehind(order);
+    }
 
     /**
      * The order may have been cancelled since its copy. A warehouse step has just asked both providers, unless its news has waited, but
