@@ -52,5 +52,7 @@ failing attempts make, and the order answers 503 until it can take it. Any answe
 
 **Tests.** `UncheckedClockTest.aNodeThatHasHeardNoProviderClaimsNoHold` and `AcrossRestoresTest.norWhileBothProvidersAre`. The seeds' excuse for a version that falls with a stepped clock is gone.
 
+**What the fix broke.** An independent model tester found that the feed gave an event of that time a version by the node's own clock, which the order never reached. It now gives the stored version, which is below the leap (`FeedTest.noEventHasAVersionByTheClock…`).
+
 **Cost.** After a restart of all nodes with both providers down, older unfinished orders and their customers' lists answer 503, where those that were moving showed the copy. New orders can be read by their ids. An order that
 finishes in that time is not archived until it has been read once. Two more flags in an order's row.

@@ -33,4 +33,11 @@ predecessor and so missed the gap. An idle stream between groups is probed once 
 
 **Cost.** With `--service-nodes`, a probe and a receipt a second on each idle stream between groups. Three more stored or sent fields, and one in `/v1/cluster`.
 
+**An attempt at carrying on.** I then built the third design, in about 150 lines. The restored step's inbox stepped over the gap, and its outbox leapt past its subscribers' marks. Intake went through its orders again and again, and asked each
+step to look up and finish what the order waited for. A lost token made a dead letter. I restored each step alone, from two copies, in 42 of `RestoreTest`'s pairs of state and ending. Of these 252 runs 233 passed, and 19 left rows behind.
+
+It failed on an order that was waiting in the copy and had got stuck since. The restored step makes its old call before anything can tell it that it is old. With the streams mended, that order was confirmed and charged with no operator,
+for each of the three steps. Stopped streams at least keep it from being charged. A sound version would hold every step's calls after every cold start until intake has answered, and needs an index of open orders. It would still do nothing for
+intake itself, so I did not keep it.
+
 **Still open.** Orders that were open, or were accepted before the restored service had a leader again, stay pending until every node is restored (`openOrdersFinishAfterOneServiceAloneIsRestored` is expected to fail). No metric or alert names the cause.

@@ -21,7 +21,11 @@ An order is confirmed on its booking alone. Until its capture reaches payment, o
 If all nodes are down from a booking until its hold's end, the order is confirmed with `charge: failed` where it got stuck.
 An order that got stuck after a restore and then goes on counts a replay that nobody asked for. One more field in a stored call, and two in an open order.
 
+**What the fix broke.** An independent model tester of this change found that a booked order whose card kept failing could be neither replayed nor cancelled after a plain restart. A replay that has voided the hold and
+made no other now frees the cancellation too (`orVoidsItsHoldAndCanMakeNoOther`).
+
 ## What can't be had
 
 Take an order that is stuck on a call in doubt. In one history nobody touches it, and the nodes restart. In another it is replayed, adopts that call's verdict and ends, no capture or void gets through, and the nodes are restored.
-The disks and both ledgers are the same. So it reads `stuck` in both, and only a replay ends it (`ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt`). That replay rejects it if it needs a new hold and the card is declined, since the other choice is to ship unpaid. The same goes for any order while the only provider that knows of its ending is down.
+The disks and both ledgers are the same. So it reads `stuck` in both, and only a replay ends it (`ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt`). That replay rejects it if it needs a new hold and the card is declined, since the other choice is to ship unpaid.
+Nor can the warehouse know of a decline whose mark never reached it, so that order can be cancelled while payment is down. Barring that would bar every cancellation after a restart in such an outage. The same goes for any order while the only provider that knows of its ending is down.

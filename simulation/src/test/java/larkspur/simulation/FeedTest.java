@@ -320,6 +320,24 @@ class FeedTest {
     }
 
     @Test
+    void noEventHasAVersionByTheClockOfANodeThatHasHeardNoProvider() {
+        withFeed((shop, topic) -> {
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
+            RestoreTest.restore(
+                    shop, shop.world.backups.take(), "hang authorize", "hang reserve", "hang release", "hang lookup");
+            shop.idle(400);
+            shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
+            shop.heal();
+            shop.idle(70);
+
+            long version = shop.read(order).getVersion();
+            assertThat(topic.eventsOf(order)).hasSize(2).allMatch(event -> event.getVersion() <= version);
+        });
+    }
+
+    @Test
     void aRestartOfAllNodesLeavesNoGap() {
         withFeed((shop, topic) -> {
             topic.failingShare = 0.5;

@@ -141,18 +141,43 @@ class ForgottenEndingTest {
     @Test
     void unlessThatReplayFailsForGood() {
         run(Layout.TOGETHER, shop -> {
-            shop.fail("lose_reply book", "refuse lookup");
-            SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
-            awaitStuck(shop, order);
-            restore(shop, shop.world.backups.take());
+            SeenOrder order = bookedInDoubtBeforeARestart(shop);
             shop.world.fleet.poison().failEvents("shipping", true);
-            shop.idle(PARKING_SECONDS);
             shop.intervene("replay", order);
             shop.idle(PARKING_SECONDS);
             shop.world.fleet.poison().failEvents("shipping", false);
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    @Test
+    void orVoidsItsHoldAndCanMakeNoOther() {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            SeenOrder order = bookedInDoubtBeforeARestart(shop);
+            shop.fail("refuse authorize");
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            assertEnds(shop, order, "cancelled");
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void thatReplayGetsStuckInAnOutageLikeAnyOther(Provider down) {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = bookedInDoubtBeforeARestart(shop);
+            shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            assertEnds(shop, order, "stuck");
+            assertThat(shop.intervene("cancel", order).getProblem()).isEqualTo("booked");
         });
     }
 
@@ -204,6 +229,15 @@ class ForgottenEndingTest {
                     .containsOnly("unavailable");
             assertEnds(shop, order, cancels ? "cancelled" : "rejected");
         });
+    }
+
+    private static SeenOrder bookedInDoubtBeforeARestart(Shop shop) {
+        shop.fail("lose_reply book", "refuse lookup");
+        SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
+        awaitStuck(shop, order);
+        restore(shop, shop.world.backups.take());
+        shop.idle(PARKING_SECONDS);
+        return order;
     }
 
     private static SeenOrder placeDoomed(Shop shop, RestoreTest.Ending ending) {

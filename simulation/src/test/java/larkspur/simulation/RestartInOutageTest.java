@@ -87,6 +87,30 @@ class RestartInOutageTest {
         });
     }
 
+    /** The warehouse has shown that nothing is booked on it, before it goes down in turn. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldInDoubtIsVoidedAsSoonAsPaymentIsBack(boolean restartsAgain) {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply authorize", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            if (restartsAgain) {
+                restore(shop, shop.world.backups.take(), "refuse lookup");
+                shop.idle(400);
+            }
+            restoreWith(shop, shop.world.backups.take(), PAYMENT);
+            awaitStuck(shop, order);
+            shop.world.providers.put(WAREHOUSE, "faults", "[{'fault':'refuse'}]");
+            shop.world.providers.put(PAYMENT, "faults", "[]");
+            shop.idle(70);
+
+            assertThat(shop.executed()).containsExactly("authorize", "void");
+            shop.heal();
+            shop.idle(70);
+        });
+    }
+
     /** The copy is the same as after a restart, and only the provider that is down knows of the capture. */
     @Test
     void oneThatWasBookedSinceTheCopyClaimsNothingWhilePaymentIsDown() {

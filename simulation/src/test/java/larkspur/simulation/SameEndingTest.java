@@ -226,8 +226,10 @@ class SameEndingTest {
             shop.idle(SETTLING_SECONDS);
             assertEnds(shop, order, "confirmed");
             restore(shop, copy);
+            shop.read(order);
 
             assertEnds(shop, order, "confirmed");
+            assertThat(shop.read(order).getCharge()).isEqualTo("failed");
         });
     }
 

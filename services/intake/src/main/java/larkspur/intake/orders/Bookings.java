@@ -60,11 +60,14 @@ final class Bookings {
     }
 
     private static void confirm(StoredOrder order, ShipmentBooked booked) {
+        // Once it has been looked up, only its being open kept it from saying what became of its capture.
+        boolean behind = Reconciler.isBehind(order);
         order.change(state -> {
             History.stepEnded(state, Step.SHIPPING, Outcome.BOOKED, order.age());
             state.status = Status.CONFIRMED;
             state.reason = Reason.NO_REASON;
             state.charge = Charge.CHARGING;
+            state.unverified &= behind;
             state.trackingNumber = booked.trackingNumber();
         });
         order.publish(new OrderConfirmed(

@@ -3,7 +3,6 @@ package larkspur.intake.orders;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
 import larkspur.events.Ledger.Effect;
-import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Hold;
 import larkspur.rules.CallKey;
@@ -73,14 +72,6 @@ final class ForgottenWork {
             return false;
         }
         return order.step != Step.PAYMENT || hasLaterHold();
-    }
-
-    /** Payment gave an authorization up that it had not looked up. It voids that only once it is known that no booking rests on it. */
-    boolean mayOweAVoid() {
-        return order.step == Step.PAYMENT
-                && order.reason == Reason.PAYMENT_UNAVAILABLE
-                && order.hold != Hold.NONE
-                && order.nextTry() == 0;
     }
 
     /** Intake has parked news of the steps, which may be any distance ahead of the order's own step. */

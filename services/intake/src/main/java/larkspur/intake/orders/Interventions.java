@@ -78,12 +78,12 @@ public final class Interventions {
         return Optional.empty();
     }
 
-    /** A replay since the cold start has failed for a reason that may never pass, such as a payment token that was not kept. */
+    /** A replay since the cold start has failed for a reason that may never pass, such as a card that can't be authorized again. */
     private static boolean isBeyondReplay(StoredOrder order) {
         OrderState state = order.state();
         return state.replayAskedIn == order.tx().incarnation()
                 && (state.reason == Reason.PROCESSING_ERROR
-                        || (state.isRenewing() && state.reason == Reason.HOLD_EXPIRED));
+                        || (state.isRenewing() && (state.reason == Reason.HOLD_EXPIRED || state.hold == Hold.NONE)));
     }
 
     /** No step may be making a forward call for the order. */

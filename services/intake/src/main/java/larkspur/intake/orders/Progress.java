@@ -238,6 +238,7 @@ public final class Progress {
         if (work.reconcile()) {
             // The step could not look the order up, so it is stuck as one in an old copy is.
             Reconciler.doubt(order);
+            Reconciler.voidIfUnbooked(order);
         }
         Reconciler.checkUntilAnswered(order);
     }

@@ -78,13 +78,15 @@ public final class Reconciler {
         return !order.state().isFinal() && !isBehind(order) && order.state().unverified;
     }
 
-    /** Whether it is on its way to an ending that its look-up has shown. */
+    /** Whether it is on its way to an ending that its look-up has shown. One that needed an operator after that may need one again. */
     private static boolean isCatchingUp(StoredOrder order) {
         OrderState state = order.state();
         return state.isMoving()
                 && !state.isRenewing()
                 && !isBehind(order)
-                && (state.unverified || state.foundEnding != Ending.NO_ENDING);
+                && (state.unverified
+                        || (state.foundEnding != Ending.NO_ENDING
+                                && state.replayAskedIn != order.tx().incarnation()));
     }
 
     /**
@@ -230,6 +232,7 @@ public final class Reconciler {
                     state.foundEnding = endingHintedAt(shown);
                 });
                 check(order);
+                voidIfUnbooked(order);
             }
             return;
         }
@@ -269,7 +272,26 @@ public final class Reconciler {
             Replays.retrace(order);
         } else if (stuck && voidIsNews) {
             warnOfVoid(order);
-        } else if (stuck && forgotten.mayOweAVoid()) {
+        } else {
+            voidIfOwed(order);
+        }
+    }
+
+    /** One provider is enough to show that no booking rests on a hold. */
+    static void voidIfUnbooked(StoredOrder order) {
+        if (order.state().unchargedIn == order.tx().incarnation() && order.state().foundEnding == Ending.NO_ENDING) {
+            voidIfOwed(order);
+        }
+    }
+
+    /** Payment voids an authorization that it gave up before its look-up only at intake's word. */
+    private static void voidIfOwed(StoredOrder order) {
+        OrderState state = order.state();
+        if (state.status == Status.STUCK
+                && state.step == Step.PAYMENT
+                && state.reason == Reason.PAYMENT_UNAVAILABLE
+                && state.hold != Hold.NONE
+                && state.nextTry() == 0) {
             order.publish(new Replayed(Step.PAYMENT, Replayed.Scope.FOLLOW_UPS, OptionalLong.empty()));
         }
     }

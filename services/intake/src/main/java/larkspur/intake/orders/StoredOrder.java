@@ -209,7 +209,7 @@ public final class StoredOrder {
                 tx,
                 event.setOrder(subject.key())
                         .setSequence(++state.feedEvents)
-                        .setVersion(state.owesLeap ? versionAfterColdStart(state.version) : state.version)
+                        .setVersion(state.version)
                         .setAt(tx.wallMillis())
                         .setTraceparent(subject.traceparent())
                         .build());
