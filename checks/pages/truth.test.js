@@ -64,6 +64,22 @@ describe("with a long retry budget", () => {
     await inspect(page, "orders-stale");
   });
 
+  test("the newest order comes first, though its node's clock was behind", async () => {
+    const older = await cluster.place("nina");
+    const orders = [
+      { ...older, id: older.id.replace(/^ord_./, "ord_7"), accepted_at: "2001-01-01T00:00:00.000Z", total: 123 },
+      older,
+    ];
+    const page = await browser.open("about:blank", PHONE);
+    await page.route("**/orders?*", (route) => route.fulfill({ json: { orders, next_cursor: null } }));
+    // The node has no such order, and its 404 would take the card away.
+    await page.route(`**/orders/${orders[0].id}*`, () => {});
+    await page.goto(`${cluster.url(2)}/orders#token=${cluster.token("nina")}`);
+
+    await until(async () => (await page.getByRole("article").count()) === 2);
+    assert.match(await page.getByRole("article").first().innerText(), /\$1\.23/);
+  });
+
   test("an order that is no longer found is said to be, and the others are still read", async () => {
     await cluster.setFaults("payment", [{ fault: "refuse" }]);
     const older = await cluster.place("rita");

@@ -97,8 +97,9 @@ function isStale(from, order) {
   return mayChange(order) && Boolean(from.trouble || Math.abs(Date.now() - from.readAt.get(order.id)) > STALE_AFTER_MS);
 }
 
+/** A customer's ids rise, as in the API's list. A node's clock can go back. */
 function newestFirst(from) {
-  return [...from.orders.values()].sort((a, b) => b.accepted_at.localeCompare(a.accepted_at));
+  return [...from.orders.values()].sort((a, b) => (a.id < b.id ? 1 : -1));
 }
 
 async function list(from, cursor = "") {
