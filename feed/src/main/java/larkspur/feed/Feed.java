@@ -44,6 +44,9 @@ public final class Feed {
 
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
+    /** Kafka's producer takes half a minute or more to give up on a broker that hangs. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+
     /** How often events that the topic has refused are offered again, and the brokers' cluster is looked at. */
     private static final Duration RECHECK = Duration.ofSeconds(5);
 
@@ -336,8 +339,16 @@ public final class Feed {
             if (events.isEmpty()) {
                 proceed(delivery);
             } else if (mayUse(delivery.to)) {
+                Loop.Timer silence = loop.schedule(
+                        LONGEST_SILENCE,
+                        () -> complain("no broker has answered in " + LONGEST_SILENCE.toSeconds() + " s"));
                 sink.send(
-                        delivery.to.cluster(), events, outcome -> loop.execute(() -> take(delivery, events, outcome)));
+                        delivery.to.cluster(),
+                        events,
+                        outcome -> loop.execute(() -> {
+                            silence.cancel();
+                            take(delivery, events, outcome);
+                        }));
             }
         }
 

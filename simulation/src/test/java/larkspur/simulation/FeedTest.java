@@ -89,6 +89,22 @@ class FeedTest {
     }
 
     @Test
+    void aBrokerThatHangsIsNamedBeforeTheProducerGivesUp() {
+        withFeed((shop, topic) -> {
+            topic.hang = Duration.ofSeconds(30);
+            shop.sell(1);
+            shop.idle(12);
+            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
+                    .containsOnly("no broker has answered in 10 s");
+
+            topic.hang = Duration.ZERO;
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
+                    .containsOnly("");
+        });
+    }
+
+    @Test
     void shoppersWhoTakeEveryPlaceForAWaitHoldUpNoEvent() {
         withFeed((shop, topic) -> {
             shop.sell(1);

@@ -39,6 +39,8 @@ final class Topic implements Plant {
     int refusedSequence = 1;
     /** Whether a script has put a part of the topic beyond a cold start's reach. */
     boolean allowsJumps;
+    /** How much longer each acknowledgement takes. */
+    Duration hang = Duration.ZERO;
     /** A planted bug. */
     boolean lying;
 
@@ -168,7 +170,8 @@ final class Topic implements Plant {
             }
         }
         String cause = unsent.isEmpty() ? "too large" : AWAY;
-        sender.schedule(way.plusMillis(1), () -> then.accept(new Sink.Outcome(unsent, refused, cause, end())));
+        sender.schedule(
+                way.plus(hang).plusMillis(1), () -> then.accept(new Sink.Outcome(unsent, refused, cause, end())));
     }
 
     private Map<Integer, Long> end() {
