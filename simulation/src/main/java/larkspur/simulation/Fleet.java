@@ -107,7 +107,7 @@ final class Fleet {
         this.wire = wire;
         this.cues = cues;
         this.providers = providers;
-        this.settings = settings(plan, KEY_WINDOW);
+        this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.leaders = new Leaders(plan, plant, poison, story, cues);
         this.cluster = new SimulatedCluster(simulation, plan.storage(), this::planted, this::boot);
@@ -254,7 +254,12 @@ final class Fleet {
 
     /** Restarts every node with another window. */
     void setKeyWindow(Duration window) {
-        settings = settings(plan, window);
+        settings = settings(plan, settings.backlogLimit(), window);
+        restartAll();
+    }
+
+    void setBacklogLimit(long limit) {
+        settings = settings(plan, limit, settings.keyWindow());
         restartAll();
     }
 
@@ -379,7 +384,7 @@ final class Fleet {
     }
 
     /** The addresses are only labels here: nothing opens them. */
-    private static ClusterSettings settings(Plan plan, Duration keyWindow) {
+    private static ClusterSettings settings(Plan plan, long backlogLimit, Duration keyWindow) {
         List<URI> urls = plan.founders().stream()
                 .map(number -> URI.create("http://node" + number + ".invalid:8080"))
                 .toList();
@@ -393,7 +398,7 @@ final class Fleet {
                 List.of(URI.create("http://payment.invalid")),
                 List.of(URI.create("http://warehouse.invalid")),
                 Keys.of(STOREFRONT_KEY, OPERATOR_KEY),
-                plan.backlogLimit(),
+                backlogLimit,
                 plan.retryBudget(),
                 keyWindow,
                 plan.callTimeout(),

@@ -89,11 +89,33 @@ class BacklogLimitTest {
         });
     }
 
+    /** What is left of the loans is small beside the old shares, and more than the new ones. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 1})
+    void bothBoundsHoldOnceTheLimitIsLoweredAfterAnOutage(double busiestShare) {
+        run(3, 100 * LIMIT, world -> {
+            sell(world, 3 * SECONDS_TO_FILL, 1);
+            world.providers.put(PAYMENT, "faults", "[]");
+            world.simulation.runFor(Duration.ofMinutes(3));
+            assertThat(moving(world)).isZero();
+            world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            world.fleet.setBacklogLimit(LIMIT);
+
+            List<Exchange> placings = sell(world, SECONDS_TO_FILL + 4, busiestShare);
+            assertThat(beforeTheFirstRefusal(placings)).isGreaterThanOrEqualTo(LIMIT * 9L / 10);
+            assertThat(moving(world)).isLessThanOrEqualTo(LIMIT);
+        });
+    }
+
     private static void run(int nodes, Consumer<World> script) {
+        run(nodes, LIMIT, script);
+    }
+
+    private static void run(int nodes, int limit, Consumer<World> script) {
         Plan plan = Plan.scripted(
                 Collections.nCopies(nodes, ""),
                 SHARDS,
-                LIMIT,
+                limit,
                 Duration.ofMinutes(15),
                 Duration.ofSeconds(1),
                 Plan.SMALL_LOG,

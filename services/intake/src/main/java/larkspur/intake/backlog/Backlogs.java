@@ -48,14 +48,19 @@ public final class Backlogs {
         this.clusterLimit = clusterLimit;
     }
 
+    /** Once the limit is lowered, a shard may have lent more than its new share. It has the kept part while it wins that back. */
     public boolean isFull(Transaction tx) {
-        return used(tx) >= allowance(tx);
+        return used(tx) >= Math.max(allowance(tx), kept(tx));
+    }
+
+    private long kept(Transaction tx) {
+        return Math.ceilDiv(share(tx), KEPT_PART);
     }
 
     /** The allowance that it could lend. */
     long spare(Transaction tx) {
         long used = used(tx);
-        return allowance(tx) - Math.max(used + used / HEADROOM_PART, Math.ceilDiv(share(tx), KEPT_PART));
+        return allowance(tx) - Math.max(used + used / HEADROOM_PART, kept(tx));
     }
 
     /** It borrows long before it is full. */

@@ -1,0 +1,13 @@
+# After the backlog limit was lowered, an empty shop answered `backlog_full`
+
+**Found by** a model tester of the core, by reading. It was then reproduced in the simulation.
+
+**How it showed.** One busy customer's shard borrowed in an outage, and the backlog drained. The nodes were restarted with a hundredth of the limit, and the first order was refused.
+
+**Cause.** Loans are counted in orders, and a lender stops asking for its own back once it lacks a 64th of its share. That can be more than the whole of the new share.
+
+**Fix.** A shard always takes orders up to a twentieth of its share, which it never lends anyway. That lasts it until it has borrowed back.
+
+**Test.** `BacklogLimitTest.bothBoundsHoldOnceTheLimitIsLoweredAfterAnOutage`.
+
+**Cost.** A cluster whose backlog is already past the lowered limit can take up to a twentieth of that limit more.
