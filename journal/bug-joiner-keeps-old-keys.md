@@ -22,3 +22,6 @@ Tests: `ApplicantTest` and `MembershipIT.alsoIfAllHaveMovedToOtherAddresses`.
 **Third fix.** A node whose founders came later than that still needed a restart for all but keys, even if only their addresses had changed, and meanwhile went by its old backlog limit. It now takes up the
 limits, the times, the founders' addresses and a provider's new address as it runs. Tests: `MembershipIT.andNewLimitsAndProviderAddressesWithoutARestart`, and the one above, which now wants all four nodes ready.
 A restart is still asked for if the founders have changed to a provider with other records. They refuse that node's connections then, and what it has in memory is of the old records.
+
+**Fourth fix.** A new model tester founded another cluster, with the same secret, on the machines of drained founders. The nodes that had replaced them were still asking there, and a founder without an id
+passed for their own, so they took its keys and refused their storefront. Settings now count only from a node with the same id. Test: `ApplicantTest.itTakesNoSettingsFromAFounderThatIsNotOfItsCluster`.

@@ -37,9 +37,14 @@ public final class ClusterId {
         return !id.equals(other) && (id.equals(NONE) || (id.equals(UPGRADED) && other.startsWith(UPGRADED)));
     }
 
+    /** Whether the other id is this one, or may take its place. Unlike {@link #agree}, a node that knows less does not pass. */
+    public static boolean leadsTo(String id, String other) {
+        return id.equals(other) || givesWayTo(id, other);
+    }
+
     /** Whether nodes with these ids may be of one cluster. */
     public static boolean agree(String one, String other) {
-        return one.equals(other) || givesWayTo(one, other) || givesWayTo(other, one);
+        return leadsTo(one, other) || leadsTo(other, one);
     }
 
     /** Durable on return. */

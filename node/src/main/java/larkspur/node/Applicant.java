@@ -106,8 +106,10 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
      */
     Optional<Welcome> withFoundersSettings(Welcome welcome, Trust trust) throws InterruptedException {
         Application application = enquiry().setNode(welcome.getNode()).build();
-        Predicate<Welcome> ofCluster = answer ->
-                ClusterId.agree(answer.getMap().getCluster(), welcome.getMap().getCluster());
+        // A founder's machine may serve another cluster by now, whose nodes on empty folders have no id yet.
+        Predicate<Welcome> ofCluster = answer -> isOfCluster(answer)
+                && ClusterId.leadsTo(
+                        welcome.getMap().getCluster(), answer.getMap().getCluster());
         Set<URI> asked = new LinkedHashSet<>(members);
         asked.addAll(settingsOf(welcome).nodes());
         firstAnswer(members, application, trust, ofCluster)
@@ -118,6 +120,10 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                         .setRegions(answer.getRegions())
                         .setFirstHand(true)
                         .build());
+    }
+
+    private boolean isOfCluster(Welcome answer) {
+        return ClusterId.leadsTo(history.cluster(), answer.getMap().getCluster());
     }
 
     /** A member that is not confirmed may itself be the one on the wrong folder. */
@@ -184,7 +190,12 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                 }
                 Optional<Welcome> welcome = open(response.body());
                 if (welcome.isPresent()) {
-                    return welcome.get();
+                    // A confirmed one gets this node refused if it is of another cluster.
+                    if (welcome.get().getConfirmed() || isOfCluster(welcome.get())) {
+                        return welcome.get();
+                    }
+                    trouble = member + " has no folder of this node's cluster";
+                    continue;
                 }
                 trouble = member + " says: " + describe(response);
                 if (response.statusCode() < 500) {

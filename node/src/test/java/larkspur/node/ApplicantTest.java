@@ -14,13 +14,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.api.Keys;
+import larkspur.directory.ClusterId;
 import larkspur.directory.History;
+import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Welcome;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Where a node that has joined gets its settings when it starts again. */
@@ -66,10 +70,36 @@ class ApplicantTest {
         assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(NEW_LIMIT);
     }
 
+    /** A founder that was drained has left its machine to another cluster with the same secret. */
+    @ParameterizedTest
+    @ValueSource(strings = {ClusterId.NONE, "other"})
+    void itTakesNoSettingsFromAFounderThatIsNotOfItsCluster(String foundersCluster) throws Exception {
+        HttpServer founder = server();
+        answer(
+                founder,
+                0,
+                welcome(founder, NEW_LIMIT)
+                        .setFirstHand(true)
+                        .setMap(News.newBuilder().setCluster(foundersCluster)));
+        Applicant applicant = applicant(founder, "shop");
+        applicant.remember(welcome(founder, OLD_LIMIT)
+                .setMap(News.newBuilder().setCluster("shop"))
+                .build());
+
+        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ZERO);
+
+        assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(OLD_LIMIT);
+        assertThat(applicant.withFoundersSettings(welcome, Trust.SYSTEM)).isEmpty();
+    }
+
     private Applicant applicant(HttpServer member) {
+        return applicant(member, ClusterId.NONE);
+    }
+
+    private Applicant applicant(HttpServer member, String cluster) {
         Profile profile =
                 Profile.newBuilder().setUrl("http://node.invalid:8080").build();
-        return new Applicant(List.of(urlOf(member)), profile, folder, SECRET, new History("", List.of(), 0));
+        return new Applicant(List.of(urlOf(member)), profile, folder, SECRET, new History(cluster, List.of(), 0));
     }
 
     private HttpServer server() throws IOException {
