@@ -131,9 +131,11 @@ final class Replica {
         if (!group.hasPeers()) {
             throw gap.withoutOtherCopy();
         }
-        // Raft can't go on from a base that may yet be replaced.
-        if (rows.checkpoint().index() < log.base().index()
-                && log.knownCommitted() >= log.base().index()) {
+        // Raft can't go on from a base that may yet be replaced. Only damage leaves one, since a log frees only what is
+        // committed.
+        boolean baseIsCommitted =
+                log.knownCommitted() >= log.base().index() || host.log.damage().isEmpty();
+        if (rows.checkpoint().index() < log.base().index() && baseIsCommitted) {
             LOG.error("{}. This replica serves nothing until a peer has sent it later rows", gap.getMessage());
             rows.database().close();
             rows = Rows.lost(log.base());

@@ -1,11 +1,16 @@
 package larkspur.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
+import larkspur.platform.Disk;
 import larkspur.replication.Limits;
+import larkspur.storage.Checksum;
 import larkspur.storage.Corruption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -341,6 +346,35 @@ class DamagedCopiesTest {
         disk.overlay(mounted);
         office.cluster.start(0);
         office.checkEveryReplica();
+    }
+
+    /** Of a store that has long been idle, a log of version 1 keeps only a vote and a head, which has no commit index. */
+    @Test
+    void anIdleStoreOfAnEarlierReleaseDoesNotBeginAgainWithoutItsRows() {
+        String name = "06" + HexFormat.of().formatHex("test-0".getBytes(UTF_8));
+        String records = name + "01" + "00000003" + "00000000" + name + "04" + "00000003" + "0000000000000064";
+        byte[] body = HexFormat.of().parseHex("00000000" + "0000000000000007" + "01" + "00000000" + records);
+        ByteBuffer.wrap(body).putInt(Integer.BYTES + body.length);
+        for (int node : office.nodes) {
+            office.cluster.kill(node);
+            SimulatedDisk disk = office.cluster.disk(node);
+            disk.wipe();
+            try (Disk.File segment = disk.open("log/000000000007.log")) {
+                segment.write(
+                        0,
+                        ByteBuffer.allocate(4096)
+                                .putInt(Checksum.of(body))
+                                .put(body)
+                                .rewind());
+                segment.sync();
+            }
+        }
+        office.nodes.forEach(office.cluster::start);
+
+        for (int node : office.nodes) {
+            assertThat(office.status(node).getFirst().damaged()).isTrue();
+            assertThat(office.status(node).getFirst().commitIndex()).isEqualTo(100);
+        }
     }
 
     private List<SimulatedDisk> backUpAll() {
