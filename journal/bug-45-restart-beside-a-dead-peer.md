@@ -9,7 +9,10 @@ A dies, B restarts on a copy of its disk from before that election, and C wakes.
 
 `-DONE_PEER` in [the model](../models/start-gate.pml) lets a gate open on one answer in just that view: the peer leads, has never restarted, and has the asker's very term and log. Spin finds a committed entry lost, with two terms and one restart.
 
-**What is left to try.** The argument does not cover a step *before* the restart. While A is away, B could promise C to hear A no more until A has passed a gate, which needs C's answer. C would then know that nothing was committed without it, and
-could answer for both. The price is that an A which was only cut off could not stand in for C until C has heard from it. That changes the gate, epochs and changes of members together. We have neither modelled nor built it.
+**What an orderly stop could do.** The argument does not cover a step *before* the restart. B can stop its replica, and leave its last term and position with C alone, which keeps them in memory for B's next life. They bound all that
+B ever acknowledged, so they can stand in for A's answer. With `-DLAST_WORD` the model holds in all 68 million states of two terms and two restarts. If B leaves them with both peers, Spin finds a committed entry lost.
+
+**Why it is not built.** We had no time left to have it tested. It would not help after a crash. It has not been modelled with twins or changes of members. And with only one peer to vouch for it, B would
+start its groups cold, unless its last word carried its own standing too.
 
 **Test.** `LostDiskTest.aRestartOnASoundDiskWhileAPeerIsDownStopsNothing` is expected to fail.

@@ -13,6 +13,9 @@
  *
  * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DONE_PEER adds the least that a restart
  * beside a dead peer would need: one answer is enough if that peer leads, has never restarted, and has this node's very term and log.
+ * -DLAST_WORD adds a rule that StartGate.java does not have. A node that is past its floor and stops in good order leaves its term and
+ * position with one peer, which keeps them in memory for the next life that asks. They stand in for the other peer's answer.
+ * With -DLAST_WORD_TO_BOTH it leaves them with both.
  */
 #ifndef TERMS
 #define TERMS 2
@@ -60,6 +63,23 @@ bool hadLeader[TERMS + 1];
 #ifdef ONE_PEER
 bool restarted[N];
 #define agrees(x) (role[x] == LEADER && !restarted[x] && term[x] == term[_pid] && logs[x] == logs[_pid])
+#endif
+
+#ifdef LAST_WORD
+/* What node i has left with its peer k, at 2 * i + k - 1. */
+bool hasWord[2 * N];
+byte wordTerm[2 * N], wordPosition[2 * N];
+#define word(peer) (2 * _pid + (peer) - 1)
+
+#define dropWord(w) hasWord[w] = false; wordTerm[w] = 0; wordPosition[w] = 0
+
+inline leaveWord(peer) { hasWord[word(peer)] = true; wordTerm[word(peer)] = term[_pid]; wordPosition[word(peer)] = position(logs[_pid]) }
+
+inline takeWord(peer) {
+  highestTerm[_pid] = max(highestTerm[_pid], wordTerm[word(peer)]);
+  heard[word(3 - peer)] = wordPosition[word(peer)];
+  ask(peer); answered[_pid] = 3
+}
 #endif
 
 inline clearLate() { late.kind = 0; late.from = 0; late.to = 0; late.inTerm = 0; late.body = 0 }
@@ -143,6 +163,9 @@ inline send(messageKind, peer, messageBody) {
 
 inline restart() {
   restarts++;
+#ifdef LAST_WORD
+  dropWord(2 * other(_pid, 1) + 1); dropWord(2 * other(_pid, 2));
+#endif
 #ifdef ONE_PEER
   restarted[_pid] = true;
 #endif
@@ -156,6 +179,9 @@ inline restart() {
 
 inline ask(peer) {
   answered[_pid] = answered[_pid] | peer;
+#ifdef LAST_WORD
+  dropWord(word(peer));
+#endif
   highestTerm[_pid] = max(highestTerm[_pid], term[other(_pid, peer)]);
   heard[2 * _pid + peer - 1] = position(logs[other(_pid, peer)]);
 #ifndef NO_TICKETS
@@ -204,6 +230,16 @@ active [N] proctype node() {
 
   /* A crash with a sound disk. */
   :: atomic { mayRestart -> restart() }
+#ifdef LAST_WORD
+  /* An orderly stop. The loss of its disk may follow, as a further restart. */
+#ifdef LAST_WORD_TO_BOTH
+  :: atomic { mayRestart && pastFloor[_pid] -> leaveWord(1); leaveWord(2); restart() }
+#else
+  :: atomic { mayRestart && pastFloor[_pid] -> eitherPeer; leaveWord(k); k = 0; restart() }
+#endif
+  :: atomic { !open[_pid] && answered[_pid] == 0 && hasWord[word(1)] -> takeWord(1) }
+  :: atomic { !open[_pid] && answered[_pid] == 0 && hasWord[word(2)] -> takeWord(2) }
+#endif
   /* Any log that a node ever had is a prefix of some leader's. Term 0 gives the empty disk. */
   :: atomic { mayRestart && (lostDisk == NOBODY || lostDisk == _pid) ->
        do :: term[_pid] > 0 -> term[_pid]-- :: break od;
