@@ -10,12 +10,12 @@ An order is confirmed on its booking alone. Until its capture reaches payment, o
 | The order was pending at `book` in the copy, got stuck in an outage after the restore, and stayed so. So did a rejected one | A step that gave up before its look-up named no unused key, so intake could not tell the verdict from that of a call in doubt | The step names the first key that it has not sent. An ending under that key or at a later step proves a restore, and the order goes on to it |
 | The same, if the provider hung | A look-up that may have closed a key put its call in doubt, as if a request had been sent | `Call.Doubt` tells the two apart |
 | A rejected or cancelled order read `stuck`, although the provider that was up knew better | One provider's answer was used only for the charge | Reads and replays get 503 until the other answers, and the order does not get stuck for five minutes |
-| It was stuck on a booking in doubt, and the replay had booked under the next key | Only a later step or a capture counted as a trace | So does a later key |
+| It was stuck on a booking in doubt, and the replay had booked under the next key | Only a later step or a capture counted as a trace | So does a later key, or more holds than its replays explain |
 | Its hold had expired by the restore, and it read `stuck`, `hold_expired` | The booking was judged by today's time | A booking that the step never asked for confirms the order, as it did then. So does one whose answer or news was on its way at the cold start |
 
 **Wrong guess.** Resuming every order that got stuck since the start and has a booking. After a plain restart a booking in doubt looks the same, and that order would be [charged with no operator](bug-02-stuck-order-charged-after-restart.md).
 
-**Tests.** `ForgottenEndingTest`. 24 of its 26 cases failed before. The other two guard what may still be cancelled.
+**Tests.** `ForgottenEndingTest`. All but two of its cases failed before. Those guard what may still be cancelled.
 
 **Cost.** After a restart of all nodes, a stuck order with a hold can't be cancelled while the warehouse is down. One whose booking in doubt had executed can't be cancelled at all (409 `booked`), unless a replay fails for good.
 If all nodes are down from a booking until its hold's end, the order is confirmed with `charge: failed` where it got stuck.

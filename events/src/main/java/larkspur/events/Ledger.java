@@ -72,6 +72,10 @@ public record Ledger(String order, List<Verdict> verdicts) {
         return authorizationsSince(key).made(Effect.HOLD).isPresent();
     }
 
+    public long holdsMade() {
+        return verdicts.stream().filter(Effect.HOLD.made::isIn).count();
+    }
+
     /** The latest call that made this effect, whatever has become of it. */
     public Optional<Verdict> made(Effect effect) {
         return latest(verdict -> effect.made.isIn(verdict));

@@ -82,6 +82,23 @@ class ForgottenEndingTest {
         });
     }
 
+    @Test
+    void andOneWhoseReplayRenewedItsHoldAndAdoptedTheBookingInDoubt() {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(40);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':86400}");
+            confirmUncaptured(shop, order);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+            assertThat(shop.executed()).filteredOn("authorize"::equals).hasSize(2);
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"reserve, false", "book, false", "book, true"})
     void andOneWhoseHoldHasEndedSince(String operation, boolean stuckInCopy) {

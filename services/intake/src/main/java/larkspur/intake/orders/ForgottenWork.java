@@ -58,7 +58,7 @@ final class ForgottenWork {
                         || (order.hold == Hold.NONE
                                 && (ledger.hasUnreversedHold() || !Holds.hasExpired(ledger.holdExpiresAt(), now)));
             case STOCK -> ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(Effect.RESERVATION);
-            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(Effect.BOOKING);
+            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(Effect.BOOKING) || isBookedAndRenewed();
         };
     }
 
@@ -77,6 +77,14 @@ final class ForgottenWork {
     /** Intake has parked news of the steps, which may be any distance ahead of the order's own step. */
     private boolean hasUnreadNews() {
         return order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
+    }
+
+    /** Each replay makes one hold at most. The count alone is no proof, since an earlier restore may have set its replays back. */
+    private boolean isBookedAndRenewed() {
+        return ledger.made(Effect.BOOKING).isPresent()
+                && ledger.holdsMade() > order.replays + 1
+                && order.holdExpiresAt > Holds.GONE
+                && ledger.holdExpiresAt() > order.holdExpiresAt;
     }
 
     private boolean isBookedByALaterStep() {
