@@ -103,8 +103,10 @@ final class Clients {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
             }
-            if (verb.equals("replay") && answered.getHttpStatus() == 202) {
-                acceptedReplays.add(answered);
+            // One that got no decision may have been made too.
+            if (verb.equals("replay") && List.of(202, 503, 0).contains(answered.getHttpStatus())) {
+                acceptedReplays.add(
+                        answered.toBuilder().clearOrders().addOrders(order).build());
             }
             then.accept(answered);
         });
