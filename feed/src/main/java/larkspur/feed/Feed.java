@@ -299,7 +299,8 @@ public final class Feed {
                             .setReadBack(ReadBack.newBuilder()
                                     .addAllEvents(stretch.events())
                                     .setAtEnd(stretch.isLast())
-                                    .setGap(stretch.gap())),
+                                    .setGap(stretch.gap())
+                                    .setHasOlder(stretch.hasOlder())),
                     next -> {
                         if (next.hasReadBackFrom() && next.getIncarnation() == page.getIncarnation()) {
                             readBack(next, to, stretch.ends());

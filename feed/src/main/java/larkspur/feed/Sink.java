@@ -28,8 +28,10 @@ public interface Sink {
      * @param next where the part after it begins
      * @param ends where the topic ended when its first part was read
      * @param gap whether some of the part may have been deleted
+     * @param hasOlder whether its start was found by time, with records before it
      */
-    record Stretch(List<FeedEvent> events, Map<Integer, Long> next, Map<Integer, Long> ends, boolean gap) {
+    record Stretch(
+            List<FeedEvent> events, Map<Integer, Long> next, Map<Integer, Long> ends, boolean gap, boolean hasOlder) {
         boolean isLast() {
             return ends.entrySet().stream().allMatch(end -> next.getOrDefault(end.getKey(), 0L) >= end.getValue());
         }

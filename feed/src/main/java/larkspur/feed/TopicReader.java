@@ -104,7 +104,14 @@ final class TopicReader implements AutoCloseable {
         if (!answered) {
             throw new TimeoutException("no broker has given any of it in " + PATIENCE.toSeconds() + " s");
         }
-        return new Sink.Stretch(events, next, ends, hasGap(from, starts));
+        // Only now, since a consumer passes over what is deleted meanwhile without a word.
+        Map<TopicPartition, Long> firsts = consumer.beginningOffsets(
+                starts.keySet().stream().map(this::partition).toList());
+        boolean hasOlder = from.getOffsetsCount() == 0
+                && firsts.entrySet().stream()
+                        .anyMatch(first -> first.getValue()
+                                < starts.getOrDefault(first.getKey().partition(), 0L));
+        return new Sink.Stretch(events, next, ends, hasGap(from, starts, firsts), hasOlder);
     }
 
     @Override
@@ -123,10 +130,7 @@ final class TopicReader implements AutoCloseable {
                 .collect(Collectors.toMap(end -> end.getKey().partition(), Map.Entry::getValue));
     }
 
-    /** Ask after reading, since a consumer passes over what is deleted meanwhile without a word. */
-    private boolean hasGap(TopicPosition from, Map<Integer, Long> starts) {
-        Map<TopicPartition, Long> firsts = consumer.beginningOffsets(
-                starts.keySet().stream().map(this::partition).toList());
+    private static boolean hasGap(TopicPosition from, Map<Integer, Long> starts, Map<TopicPartition, Long> firsts) {
         return firsts.entrySet().stream().anyMatch(first -> {
             int partition = first.getKey().partition();
             long start = starts.getOrDefault(partition, 0L);

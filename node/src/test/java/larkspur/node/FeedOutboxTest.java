@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
+import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
@@ -16,6 +17,8 @@ import larkspur.intake.v1.Request;
 import larkspur.intake.v1.TopicPosition;
 import larkspur.rules.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A read-back that goes by the time, or finds records deleted, sees only the end of an order's events. */
 class FeedOutboxTest {
@@ -36,6 +39,19 @@ class FeedOutboxTest {
         assertThat(pageAfterFinding(events.subList(2, 4)).getEventsList()).containsExactly(events.getLast());
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "true, false, false", "false, true, false"})
+    void anEarlierReleasesNumbersJumpUnlessTheTopicIsShownToBeTheSame(
+            boolean hasOlder, boolean hasFirst, boolean jumps) {
+        Tables.FEED_BOUNDS.set(
+                bench.intake,
+                FeedBounds.newBuilder().setOn(true).setGone(1).setLast(1).build());
+        pageAfter(ReadBack.newBuilder().setHasOlder(hasOlder).addAllEvents(events.subList(0, hasFirst ? 1 : 0)));
+        FeedOutbox.add(bench.intake, events.get(1));
+
+        assertThat(pageAfterFinding(List.of()).getEvents(0).getSequence() > 2).isEqualTo(jumps);
+    }
+
     private void keep(FeedBounds.Builder bounds) {
         events.forEach(event -> Tables.FEED_EVENTS.insert(bench.intake, Bytes.of(event.getSequence()), event));
         Tables.FEED_BOUNDS.set(
@@ -43,11 +59,14 @@ class FeedOutboxTest {
     }
 
     private FeedPage pageAfterFinding(List<FeedEvent> found) {
+        return pageAfter(ReadBack.newBuilder().addAllEvents(found));
+    }
+
+    private FeedPage pageAfter(ReadBack.Builder found) {
         ReadFeed.Builder read =
                 ReadFeed.newBuilder().setPosition(TopicPosition.newBuilder().setDestination("orders kafka"));
         FeedPage first = bench.ask(Request.newBuilder().setReadFeed(read)).getFeedPage();
-        read.setIncarnation(first.getIncarnation())
-                .setReadBack(ReadBack.newBuilder().addAllEvents(found).setAtEnd(true));
+        read.setIncarnation(first.getIncarnation()).setReadBack(found.setAtEnd(true));
         return bench.ask(Request.newBuilder().setReadFeed(read)).getFeedPage();
     }
 

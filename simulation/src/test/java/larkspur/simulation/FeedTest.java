@@ -199,6 +199,38 @@ class FeedTest {
     }
 
     @Test
+    void soItDoesIfTheNodesHadNotReachedKafkaByTheBackup() {
+        hearsAfterARestoreWithNoBookmark(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the empty topic looks as after a plain restart", withExceptions = AssertionError.class)
+    void soItDoesIfTheTopicWasThenMadeAgain() {
+        hearsAfterARestoreWithNoBookmark(true);
+    }
+
+    private static void hearsAfterARestoreWithNoBookmark(boolean madeAgain) {
+        Topic topic = new Topic(1);
+        topic.failingShare = 1;
+        Shop.run(3, Map.of(), topic, shop -> {
+            topic.standIn(shop.world);
+            shop.fail("refuse authorize");
+            shop.place(1);
+            Backups.Copy beforeItSticks = shop.world.backups.take();
+            topic.failingShare = 0;
+            shop.idle(30);
+            if (madeAgain) {
+                topic.makeAgain();
+                topic.allowsJumps = true;
+            }
+            shop.world.backups.restore(beforeItSticks, shop::heal);
+            shop.awaitNodes();
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    @Test
     void aJumpIsAboveThatOfAnEarlierRestoreAndSparesLaterOrders() {
         withFeed((shop, topic) -> {
             topic.allowsJumps = true;

@@ -190,7 +190,8 @@ final class Topic implements Plant {
                         .toList(),
                 Map.of(0, (long) stop),
                 ends.isEmpty() ? end() : ends,
-                wanted < logStart);
+                wanted < logStart,
+                from.getOffsetsCount() == 0 && logStart < early);
     }
 
     private void append(FeedEvent event) {

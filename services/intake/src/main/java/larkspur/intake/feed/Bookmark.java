@@ -33,8 +33,13 @@ final class Bookmark {
         return Optional.of(from.setSince(since == 0 ? tx.wallMillis() : since).build());
     }
 
-    static void readBackTo(Transaction tx, FeedBounds.Builder bounds, TopicPosition reached, ReadBack found) {
+    static void readBackTo(
+            Transaction tx, FeedBounds.Builder bounds, TopicPosition reached, ReadBack found, long firstSentUntil) {
         String earlier = Tables.FEED_NOTES.getOrEmpty(tx, KEY).getPosition().getDestination();
+        if (earlier.isEmpty()) {
+            Gaps.doubt(bounds);
+        }
+        Gaps.seekProof(bounds, found, firstSentUntil);
         // What was forgotten may have gone to the earlier topic.
         if (found.getGap() || !(earlier.isEmpty() || earlier.equals(reached.getDestination()))) {
             Gaps.note(bounds);

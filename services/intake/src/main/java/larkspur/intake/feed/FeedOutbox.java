@@ -145,8 +145,15 @@ public final class FeedOutbox {
             Bookmark.advance(tx, bounds, request.getPosition());
         } else if (request.hasReadBack()) {
             takeReadBack(tx, bounds, request.getReadBack());
-            Bookmark.readBackTo(tx, bounds, request.getPosition(), request.getReadBack());
+            Bookmark.readBackTo(tx, bounds, request.getPosition(), request.getReadBack(), firstSentUntil(tx, bounds));
         }
+    }
+
+    /** The time of the last event that is known to have been sent, or of the first to be, if none is. */
+    private static long firstSentUntil(Transaction tx, FeedBounds.Builder bounds) {
+        return bounds.getLast() == bounds.getGone()
+                ? Long.MAX_VALUE
+                : event(tx, bounds.getGone() + 1).getAt() - (bounds.getGone() == 0 ? 0 : 1);
     }
 
     private static void takeReadBack(Transaction tx, FeedBounds.Builder bounds, ReadBack found) {

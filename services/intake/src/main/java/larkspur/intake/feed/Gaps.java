@@ -7,6 +7,7 @@ import larkspur.intake.v1.ColdStarts;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.Jump;
+import larkspur.intake.v1.ReadBack;
 import larkspur.rules.Transaction;
 
 /**
@@ -48,10 +49,30 @@ final class Gaps {
         }
     }
 
+    /** A store of release 0.2.0 has sent events and has no bookmark, so no id says whether the topic has been replaced. */
+    static void doubt(FeedBounds.Builder bounds) {
+        if (bounds.hasUnread() && bounds.getNumbered() > 0) {
+            bounds.getUnreadBuilder().setUnproven(true);
+        }
+    }
+
+    /** The topic is the one that got the shard's events if it is older than the copy, or has what was sent first. */
+    static void seekProof(FeedBounds.Builder bounds, ReadBack found, long firstSentUntil) {
+        ColdStarts unread = bounds.getUnread();
+        if (unread.getUnproven()
+                && (found.getHasOlder()
+                        || found.getEventsList().stream()
+                                .anyMatch(event -> event.getKind() == FeedEvent.Kind.ORDER_PLACED
+                                        && event.getAt() <= firstSentUntil
+                                        && new OrderRef(event.getOrder()).stamp() <= unread.getLastStamp()))) {
+            bounds.getUnreadBuilder().clearUnproven();
+        }
+    }
+
     static void endReadBack(Transaction tx, FeedBounds.Builder bounds) {
         ColdStarts unread = bounds.getUnread();
         bounds.clearUnread();
-        if (!unread.getGap()) {
+        if (!(unread.getGap() || unread.getUnproven()) || unread.getLastStamp() == 0 || bounds.getLast() == 0) {
             return;
         }
         Jump before = bounds.getJump();
