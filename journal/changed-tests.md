@@ -212,6 +212,7 @@ Bug 17's file lists what became stricter. `StartingIT` again requires the last s
 | Two stories in `BrokenPromisesTest` expect P10 too, one in `VerifyCommandTest` reads `delayed`, and the restored story in `test_restores.py` counts its replay | They were written for laxer judges, and showed what no cluster may |
 | The outside check takes a release for a cancellation's mark only under a cancellation's key | It had the slip that seed 7000602 showed in the simulation |
 | The outside check holds a run that a restore cut short to no rule about keys or phantom orders | Its first real run failed on both. Only the audit shows an order whose 202 never came, and such a run has none. The closing judge has both rules as before |
+| `Topic` lets the poisoned customer's confirmed orders count a replay that has no event | Storm 63 of 150 failed on one whose capture had been parked without a call, and was replayed. The manual counts that replay and gives it no event, and the check allowed it only after a refusal |
 | `JobsTest` and `OperatorActionsTest` lose their shard between the look for a job and its start, where it was down for both | [A keyed start now needs that look](bug-late-shard-takes-later-letters.md). The assertions are the same. The hundred jobs that a shard misses now have no keys |
 
 ## A short disk, and the names of stores

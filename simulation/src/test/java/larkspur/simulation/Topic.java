@@ -125,11 +125,11 @@ final class Topic implements Plant {
             long replays = events.stream()
                     .filter(event -> event.getKind() == FeedEvent.Kind.ORDER_REPLAYED)
                     .count();
+            // The replay of a capture is counted, but changes no status. Only poison parks one that has not failed.
+            boolean captureMayHaveParked = story.contains("payment_capture_failed")
+                    || (story.contains("order_confirmed") && order.getCustomer().equals(Fleet.POISONED_CUSTOMER));
             if (!story.matches("order_placed" + ending(order))
-                    // The replay of a failed capture is counted, but changes no status.
-                    || (story.contains("payment_capture_failed")
-                            ? replays > order.getReplays()
-                            : replays != order.getReplays())
+                    || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
                     || events.getFirst().getTotal() != order.getTotal()
                     || events.getLast().getVersion() > order.getVersion()) {
                 differences.add("The topic tells '" + story + "' of " + order);
