@@ -53,3 +53,8 @@ failures of their own. Before, each case was over 25 s. One run each. The case o
 
 **Not covered.** Orders in trouble that share no customer, card or item, as when one country's addresses fail, and more than three kinds at once. Captures, undos and look-ups name no card.
 `GateLimitsTest` has the first as expected to fail.
+
+**Why that test can't pass.** It has 75 calls a second that hang for 2 s, which take 150 connections, and there are 100. Nothing that a call has before it is sent sets the sound ones apart, so whichever a gate holds back, a quarter of them are sound. The only way
+out is to cut calls short when connections are scarce. That was not built: the manual gives a provider all of `--call-timeout`, and a healthy one with a slow tail would have its calls put in doubt just when it is busiest.
+
+Where one gate serves several regions, the region has since become a trait too. A country or a postal code could be one, which is left to try.

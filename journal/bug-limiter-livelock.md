@@ -40,4 +40,4 @@ region has lately served two requests that left together.
 | Now, with 503 | 442 |
 | Now, with 429 | 399 |
 
-**Cost.** A wrong finding treats an operation's bare 503s as 429s for 10 s. Behind such a limiter, a provider's own random 503s lower the rate too. With either status, one node mostly took the whole rate while the others made a call or two a second.
+**Cost.** A wrong finding treats a region's bare 503s as 429s for 10 s, or longer if it recurs. Bad orders at even intervals cause one, which held up no other order in `BadOrdersTest.refusalsThatNameNoKeyHoldUpNoOtherOrder`. Behind such a limiter, a provider's own random 503s lower the rate too. With either status, one node mostly took the whole rate while the others made a call or two a second.

@@ -121,6 +121,17 @@ class BadOrdersTest {
         });
     }
 
+    /** Orders come at even intervals here, so a bad one is always right behind a sound one, and may pass for a limiter's refusal. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false", "10, true", "100, true"})
+    void refusalsThatNameNoKeyHoldUpNoOtherOrder(int oneIn, boolean mostlyBad) {
+        Shop.run(PLAN, new ProxyRefusalTest.TerseAdapter(), shop -> {
+            shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','match':'" + BAD_TOKEN + "'}]");
+            assertChargedAtOnce(shop, sell(shop, 12, order -> (order % oneIn != 0) == mostlyBad));
+            shop.heal();
+        });
+    }
+
     /** Many at once use up the spare rate until the gate has told them from a provider that is full. */
     @ParameterizedTest
     @CsvSource({"authorize, 1, 1", "capture, 1, 1", "authorize, 24, 2", "book, 24, 2"})
