@@ -16,4 +16,4 @@ its gate one term later, which deposes that peer. A node that is gone vouches fo
 On real processes, with the leader or a follower frozen through the restore, a charged order stayed `stuck` and `uncharged` before. It now ends `confirmed`.
 
 **Cost.** A restart of two of a shard's nodes at once is now a cold start too: open orders are looked up, and read `charge: unknown` until then. Votes have a new field.
-The outside check's `partitions` now breaks its row P23, with 1,618 look-ups against 600, in the fault that restarts two nodes. The promise assumes a majority, which that fault takes away, but the check is unchanged.
+The outside check's `partitions` then broke its row P23, with 1,618 look-ups against 600, in the fault that restarts two nodes. Most came from [a second cold start](bug-second-cold-start.md). With that mended, one run on a crowded machine counted 500 and 571, and `elastic` 354 and 523.

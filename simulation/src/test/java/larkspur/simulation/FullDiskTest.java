@@ -53,29 +53,34 @@ class FullDiskTest {
     }
 
     private static void withBacklog(int nodes, Consumer<Exchange.Builder> change, Consumer<Shop> script) {
-        Plan plan = Plan.scripted(
-                Collections.nCopies(nodes, ""),
-                6,
-                10_000,
-                Duration.ofMinutes(15),
-                Duration.ofSeconds(10),
-                LIMITS,
-                ORDERS);
-        Random random = new Random(1);
-        Shop.run(plan, REAL_ENGINE, shop -> {
+        Shop.run(plan(nodes, Duration.ofMinutes(15)), REAL_ENGINE, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
-            for (String customer : shop.world.shoppers.customers()) {
-                Exchange.Builder order = large(shop.world.shoppers.newOrder(customer), random);
-                change.accept(order);
-                LargeOrdersTest.placeUntilAnswered(shop.world, order);
-                shop.world.simulation.runFor(Duration.ofMillis(50));
-            }
-            shop.idle(65);
+            placeBacklog(shop, change);
             script.accept(shop);
-            shop.awaitRest();
-            assertThat(shop.backlog("settled")).isEqualTo(ORDERS);
-            NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
+            awaitSettled(shop);
         });
+    }
+
+    private static Plan plan(int nodes, Duration retryBudget) {
+        return Plan.scripted(
+                Collections.nCopies(nodes, ""), 6, 10_000, retryBudget, Duration.ofSeconds(10), LIMITS, ORDERS);
+    }
+
+    private static void placeBacklog(Shop shop, Consumer<Exchange.Builder> change) {
+        Random random = new Random(1);
+        for (String customer : shop.world.shoppers.customers()) {
+            Exchange.Builder order = large(shop.world.shoppers.newOrder(customer), random);
+            change.accept(order);
+            LargeOrdersTest.placeUntilAnswered(shop.world, order);
+            shop.world.simulation.runFor(Duration.ofMillis(50));
+        }
+        shop.idle(65);
+    }
+
+    private static void awaitSettled(Shop shop) {
+        shop.awaitRest();
+        assertThat(shop.backlog("settled")).isEqualTo(ORDERS);
+        NODES.forEach(node -> disk(shop, node).setCapacity(Long.MAX_VALUE));
     }
 
     /** Its lines are random, since the files are compressed. */
@@ -136,6 +141,25 @@ class FullDiskTest {
             shop.idle(60);
             shop.heal();
             shop.idle(60);
+        });
+    }
+
+    /** An order that gets stuck at the warehouse keeps its room. The backlog gathers behind 429s, which spend no budget. */
+    @Test
+    void alsoIfTheWarehouseIsDownForManyRetryBudgets() {
+        Shop.run(plan(NODES.size(), Duration.ofSeconds(2)), REAL_ENGINE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
+            placeBacklog(shop, _ -> {});
+            NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 4));
+            shop.idle(2);
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse'}]");
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':null}");
+            shop.idle(120);
+            shop.heal();
+            shop.idle(30);
+            shop.post("/v1/replays", "{}");
+            shop.idle(30);
+            awaitSettled(shop);
         });
     }
 

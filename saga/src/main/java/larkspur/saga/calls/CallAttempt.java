@@ -255,11 +255,11 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
         switch (answer) {
             case Provider.Decided(Verdict verdict) -> {
-                dispatcher.lanesOf(task.call).blocksWithoutCause = false;
+                dispatcher.decided(task);
                 decide(verdict, lookedUp);
             }
             case Provider.Invalid(String error, boolean _) ->
-                conclude(store.attempt(tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
+                conclude(dispatcher.park(task, tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
             case Provider.Blocked _ -> {
                 task.call = task.call.withNextKey();
                 if (lookedUp) {
@@ -333,7 +333,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private void park(String error) {
-        conclude(store.attempt(tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error)));
+        conclude(dispatcher.park(task, tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error)));
     }
 
     /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import larkspur.platform.Loop;
 import larkspur.rules.Backoff;
@@ -16,6 +17,7 @@ import larkspur.saga.flow.Share;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Lane;
 import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.OpenTransaction;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Slot;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ public final class Dispatcher {
     private final long beganMillis;
     private boolean polling;
     private long forwardBytesInFlight;
+    private long parkedBytes;
     private boolean failingElsewhere;
 
     public Dispatcher(
@@ -136,7 +139,7 @@ public final class Dispatcher {
     public boolean upkeep() {
         outage.tick();
         // Calls that are held back can't be the probes either.
-        if (forward.isEmpty() || laterSteps.areWaiting()) {
+        if (forward.isEmpty() || laterSteps.mayHoldBack()) {
             outage.ping();
         }
         pollWhileWaiting();
@@ -165,9 +168,29 @@ public final class Dispatcher {
         return forward.anyDue();
     }
 
-    /** By how much its forward calls, whether they wait or are in flight, have grown in this term. */
+    /** Whether only a new call can show if its forward operation works. In an outage the health check does that. */
+    boolean hasNothingToTry() {
+        return forwardBytesInFlight == 0 && arrivals.isEmpty() && forward.isEmpty() && !forward.circuit.isDown();
+    }
+
+    /** Has the service park the task's call, which keeps its room. Returns what the rule threw, or null. */
+    @Nullable
+    RuntimeException park(Task task, Consumer<OpenTransaction> rule) {
+        RuntimeException failure = store.attempt(rule);
+        parkedBytes += failure == null && isForward(task.call) ? task.bytes() : 0;
+        return failure;
+    }
+
+    void decided(Task task) {
+        lanesOf(task.call).blocksWithoutCause = false;
+        // Nothing says when a parked call is gone, so each verdict makes up for one.
+        parkedBytes = Math.max(0, parkedBytes - (isForward(task.call) ? task.bytes() : 0));
+    }
+
+    /** By how much its forward calls, whether they wait, are in flight or are parked, have grown in this term. */
     long forwardGrowthBytes() {
         return forwardBytesInFlight
+                + parkedBytes
                 + forward.queues.stream().mapToLong(TaskQueue::growthBytes).sum()
                 + arrivals.stream()
                         .filter(task -> isForward(task.call))
@@ -307,12 +330,12 @@ public final class Dispatcher {
 
     /** Returns whether the service has taken the call back. */
     boolean expire(Task task) {
-        return store.attempt(tx -> caller.onExpired(tx, store.slots().current(task.subject), task.call)) == null;
+        return park(task, tx -> caller.onExpired(tx, store.slots().current(task.subject), task.call)) == null;
     }
 
     private boolean abandon(Task task) {
         String error = task.error.isEmpty() ? "not tried: the provider was down throughout" : task.error;
-        return store.attempt(tx -> {
+        return park(task, tx -> {
                     Slot subject = store.slots().current(task.subject);
                     if (failingElsewhere && needsReconciling(task)) {
                         caller.onAbandonedElsewhere(tx, subject, task.call, error);

@@ -7,7 +7,7 @@ import larkspur.saga.transactions.ServiceStore;
  * Keeps a step from piling up orders at the later steps of its group while the disk is short, since an order takes most room halfway.
  *
  * <p>Calls that wait there may be failing by themselves, so other orders must still pass. Those that are like the failing ones stay
- * behind. The rest share an allowance of bytes, which an order gives back once it is through.
+ * behind. The rest share an allowance of bytes, which an order gives back once it is through, and keeps if it is parked there.
  */
 final class LaterSteps {
     private final ServiceStore store;
@@ -16,7 +16,9 @@ final class LaterSteps {
     /** Those that have a call due, while the disk is short. */
     private List<Dispatcher> waiting = List.of();
 
-    /** The least that the steps have held since they began to wait. */
+    private boolean limiting;
+
+    /** The least that the steps have held since the disk became short. */
     private long leastBytes;
 
     private long allowanceBytes;
@@ -31,27 +33,30 @@ final class LaterSteps {
 
     /** Call it before each round of calls. */
     void look() {
-        boolean waited = areWaiting();
-        waiting = store.isShortOfDisk()
-                ? steps.stream().filter(Dispatcher::hasForwardCallsDue).toList()
-                : List.of();
-        if (areWaiting()) {
-            long bytes =
-                    steps.stream().mapToLong(Dispatcher::forwardGrowthBytes).sum();
-            leastBytes = waited ? Math.min(leastBytes, bytes) : bytes;
-            // What a group may write in a pulse is its share of a quarter of the spare room, and shrinks as that is
-            // used.
-            allowanceBytes = store.backpressure().roomBytes() - (bytes - leastBytes);
+        boolean limited = limiting;
+        limiting = store.isShortOfDisk() && !steps.isEmpty();
+        if (!limiting) {
+            waiting = List.of();
+            return;
+        }
+        waiting = steps.stream().filter(Dispatcher::hasForwardCallsDue).toList();
+        long bytes = steps.stream().mapToLong(Dispatcher::forwardGrowthBytes).sum();
+        leastBytes = limited ? Math.min(leastBytes, bytes) : bytes;
+        // What a group may write in a pulse is its share of a quarter of the spare room, and shrinks as that is used.
+        allowanceBytes = store.backpressure().roomBytes() - (bytes - leastBytes);
+        if (allowanceBytes <= 0 && steps.stream().allMatch(Dispatcher::hasNothingToTry)) {
+            // Parked orders make no calls, so one order at a time must find out whether the steps work again.
+            allowanceBytes = 1;
         }
     }
 
-    boolean areWaiting() {
-        return !waiting.isEmpty();
+    boolean mayHoldBack() {
+        return limiting && (!waiting.isEmpty() || allowanceBytes <= 0);
     }
 
     /** @param inFlightBytes of the step's own forward calls, whose orders are on their way there */
     boolean admit(Task task, long inFlightBytes) {
-        return waiting.isEmpty() || (inFlightBytes < allowanceBytes && !suspect(task));
+        return !limiting || (inFlightBytes < allowanceBytes && !suspect(task));
     }
 
     boolean suspect(Task task) {
