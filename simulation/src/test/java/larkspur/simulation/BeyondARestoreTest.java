@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -147,6 +148,48 @@ class BeyondARestoreTest {
         });
 
         assertThat(answer.getHttpStatus()).isNotEqualTo(202);
+    }
+
+    /** The leader is cut off at each moment of a cancellation. Its write is dropped, here with its disk, and comes back with the copy. */
+    @Test
+    @ExpectedToFail(
+            value = "a start keeps the longest log, since the other disks may have lost a commit",
+            withExceptions = AssertionError.class)
+    void aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding() {
+        List<String> endings = IntStream.range(0, 12)
+                .mapToObj(step -> outcome(SMALL, shop -> {
+                    SeenOrder order = stuckAtPayment(shop);
+                    int leader = SMALL.founders().stream()
+                            .filter(node -> shop.world.fleet.leaders().leads(node, SMALL.groupOf("intake", 0)))
+                            .findFirst()
+                            .orElseThrow();
+                    Backups.Copy before = shop.world.backups.take();
+                    shop.world.clients.intervene("cancel", order);
+                    shop.world.simulation.runFor(Duration.ofNanos(200_000L * step));
+                    shop.world.simulation.network().isolate(leader);
+                    shop.world.simulation.runFor(Duration.ofMillis(100));
+                    Backups.Copy copy = shop.world.backups.take();
+                    SMALL.founders().forEach(shop.world.fleet.cluster()::kill);
+                    shop.world
+                            .fleet
+                            .cluster()
+                            .disk(leader)
+                            .restore(before.disks().get(leader));
+                    shop.world.simulation.network().heal();
+                    SMALL.founders().forEach(shop.world.fleet::startIfDead);
+                    shop.awaitNodes();
+                    shop.heal();
+                    shop.idle(10);
+                    shop.intervene("replay", order);
+                    shop.idle(10);
+                    String told = shop.read(order).getStatus();
+                    restore(shop, copy);
+                    shop.idle(10);
+                    return told + " " + shop.read(order).getStatus();
+                }))
+                .toList();
+
+        assertThat(endings).isSubsetOf("confirmed confirmed", "cancelled cancelled");
     }
 
     /** The others' leaders change too, and so know only what they have stored. */
