@@ -13,8 +13,11 @@ The same tester passed the check with an old log that lacked a segment, and with
 **Fix.** The data folder itself names its log, by a number that both hold and that each start and each orderly stop changes (`LogId`). The two must be equal, so order no longer matters. The folder names both numbers while they change. A log that has a
 number is refused beside a folder that names none. A start without both mounts is refused too, so nothing is rebuilt under them. `log/` has a lock of its own.
 
+**A second tester** did the same with `stores/`, which the first fix had left out: one node took an earlier cluster's rows for its own, since its log held their term and index. `stores/` now names the log too. An empty one is
+refused as well, or a start before its mount would change the number and shut the real rows out. `DamagedCopiesTest.norOnStoresOfAnotherHistory` shows both.
+
 **Not covered.** A log whose last segment is damaged or missing may have lost its number, so beside a folder that names one it passes. So does a copy that was taken while the node ran, if the node then crashed. Either counts as an old disk.
 
 **Tests.** `DamagedCopiesTest.oneNodeDoesNotStartOnALogOfAnotherHistory`, `norFromAnOldLogAndOldStoresThatLayUnderTwoMounts`, `norOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan` and `aNodeIsNotRebuiltUnderItsBareMountPoints`, and `RealDiskTest.norCanALogThatTwoFoldersLeadTo`.
 
-**Cost.** A node that has lost `log/` and `stores/` but not its folder, or only its folder, no longer mends itself: the operator empties the rest. A start and a stop each take about five more syncs.
+**Cost.** A node that has lost `stores/` or its folder, but not all three parts, no longer mends itself: the operator empties the rest. A start and a stop each take about eight more syncs.

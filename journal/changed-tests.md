@@ -218,7 +218,7 @@ Bug 17's file lists what became stricter. `StartingIT` again requires the last s
 ## A short disk, and the names of stores
 
 `FullDiskTest`'s engine now keeps the room to merge its largest store, as a node does, so it is short sooner. No assertion changed. With the [fix for repairs](bug-repair-closes-the-shop.md) and the old engine, its joiner took a store that
-a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s stores now have a shard in their names, as all real ones do. Nobody else has read these changes.
+a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s stores now have a shard in their names, as all real ones do. `DirectoryTest` lets a drained node's `stores/` keep the [file that names its log](bug-log-of-another-history.md), and nothing else. Nobody else has read these changes.
 
 A forgotten replay explains one hold, and the simulation counted a single order's replay only if it was answered 202. In seed 2140203 one got no decision, was made, and was forgotten, so two replays made two holds. Such a replay now
 counts for its own order, as a job whose answer is lost already did.

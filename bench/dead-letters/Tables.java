@@ -9,7 +9,7 @@ void main(String[] dataDir) throws Exception {
     Map<Character, long[]> tables = new TreeMap<>();
     Path scratch = Files.createTempDirectory(Path.of(dataDir[0]).toAbsolutePath().getParent(), "tables-");
     try (FileDisk disk = new FileDisk(scratch)) {
-        for (File store : new File(dataDir[0], "stores").listFiles()) {
+        for (File store : new File(dataDir[0], "stores").listFiles(File::isDirectory)) {
             Path links = Files.createDirectory(scratch.resolve("rows"));
             for (File file : new File(store, "rows").listFiles()) {
                 Files.createLink(links.resolve(file.getName()), file.toPath());

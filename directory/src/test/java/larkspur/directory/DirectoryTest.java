@@ -35,7 +35,7 @@ class DirectoryTest {
         Town town = movedHouse(new Town(1, 3));
         town.run(15);
         for (int node = 0; node < 3; node++) {
-            assertThat(town.cluster.disk(node).list("stores")).isEmpty();
+            assertThat(town.cluster.disk(node).list("stores")).allMatch(name -> name.startsWith("log-id-"));
             town.destroy(node);
         }
         List.of(3, 4, 5).forEach(town.cluster::losePower);

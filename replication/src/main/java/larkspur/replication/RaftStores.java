@@ -87,15 +87,15 @@ public final class RaftStores implements Stores {
     private Optional<String> whyNotThisLog() {
         if (logId.namesAnotherLog() || unopened.stream().anyMatch(store -> host.log.isBlank() || lacksItsLog(store))) {
             return Optional.of(
-                    "The log is missing or empty, or is not the one that this folder was last used with. Nothing has been deleted."
+                    "The log is missing or empty, or is not the one that this folder and its stores were last used with. Nothing has been deleted."
                             + " Mount the disks of log/ and stores/, or put their files back. If they are lost, use an empty folder once"
                             + " the peers are ready, or a backup if no peer has a copy");
         }
         return logId.missingFile()
                 .map(file ->
-                        "The log was last used with another data folder, and may be another cluster's. Nothing has been deleted."
-                                + " Put that folder back, or empty log/ and stores/ too once the peers are ready. Only if this log is surely"
-                                + " this node's latest, and no peer has a copy, create the empty file " + file);
+                        "The log was last used with another data folder or other stores, and may be another cluster's. Nothing has been deleted."
+                                + " Mount their disks or put them back, or empty the whole folder once the peers are ready. Only if they are lost, this log is"
+                                + " surely this node's latest, and no peer has a copy, create the empty file " + file);
     }
 
     /**

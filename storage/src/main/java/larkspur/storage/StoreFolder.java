@@ -9,7 +9,7 @@ import org.slf4j.LoggerFactory;
 /** One replica's folders, and the moves between them, each of which a crash may interrupt. All methods block. */
 public final class StoreFolder {
     private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
-    private static final String STORES = "stores";
+    static final String STORES = "stores";
     private static final String ROWS = "rows";
     private static final String COMPLETE = "complete";
     private static final String DAMAGED = "damaged";

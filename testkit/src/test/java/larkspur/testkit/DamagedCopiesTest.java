@@ -314,6 +314,31 @@ class DamagedCopiesTest {
         office.checkEveryReplica();
     }
 
+    /** The rows are an earlier cluster's, or there are none. The log has later epochs than they name, and the same terms. */
+    @ParameterizedTest
+    @CsvSource({"false, is not the one", "true, other stores"})
+    void norOnStoresOfAnotherHistory(boolean bare, String refusal) {
+        Office trial = new Office(2, 3, Office.TINY);
+        trial.run(10);
+        SimulatedDisk hidden = trial.cluster.disk(2).backUp();
+        List.of("log", "log-id").forEach(hidden::delete);
+        restartAll();
+        office.run(3);
+        office.cluster.kill(2);
+        SimulatedDisk disk = office.cluster.disk(2);
+        SimulatedDisk mounted = disk.backUp();
+        disk.delete("stores");
+        if (!bare) {
+            disk.overlay(hidden);
+        }
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining(refusal);
+        }
+        disk.restore(mounted);
+        office.cluster.start(2);
+        office.checkEveryReplica();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void norOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan(boolean lacksASegment) {
