@@ -10,6 +10,8 @@ takes no more, for as long as that store would not fit. The directory then sends
 **A wrong first version** let `aJoinerTakesNoStoreThatWouldLeaveItShort` fail. Once its last move was called off the joiner got a leadership, and the writes that followed filled its log. A new store must now also leave room for the rest of the log, and the
 margin for work under way. That test's engine was [changed too](changed-tests.md).
 
+At first a refusal lasted until the node had room for the size that it had refused, even if an archive had since emptied the stores, as a tester of this fix suspected. It now also ends after two minutes, and `aNodeThatHasRefusedAStoreIsOfferedOneAgain` shows that.
+
 **Test.** `FullDiskTest.norDoesARepairWhichGoesOnOnceThereIsRoom`, with a node that joins, the lost node's return, and disks that grow.
 
 On real processes, with four nodes of 256 MiB that held 150 each, 50 of 50 orders got 503 before. Now all 50 are accepted, and 7 of 24 shards wait with two copies where 2 did.

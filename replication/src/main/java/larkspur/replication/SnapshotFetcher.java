@@ -45,6 +45,9 @@ final class SnapshotFetcher {
 
     private static final int KEPT_ASIDE_PULSES = 300 * Pulse.PER_SECOND;
 
+    /** Stores also shrink, which only a new offer shows. */
+    private static final int REFUSAL_PULSES = 120 * Pulse.PER_SECOND;
+
     private record Aside(Transfer transfer, long since, int restPulses) {}
 
     private final Host host;
@@ -52,8 +55,10 @@ final class SnapshotFetcher {
     private final Map<String, Aside> aside = new LinkedHashMap<>();
     private @Nullable Transfer transfer;
 
-    /** The size of the last new store that would have left this node short of disk, for as long as it still would. */
+    /** The size of the last new store that would have left this node short of disk, while that is recent and it still would. */
     private long refusedBytes;
+
+    private long refusedAt;
 
     SnapshotFetcher(Host host) {
         this.host = host;
@@ -108,7 +113,10 @@ final class SnapshotFetcher {
         }
         if (refusesNewStores()
                 && host.pulse.isSecond()
-                && !host.machine.engine().isShortWith(refusedBytes + host.pressure.headroomBytes(), refusedBytes)) {
+                && (host.pulse.now() - refusedAt > REFUSAL_PULSES
+                        || !host.machine
+                                .engine()
+                                .isShortWith(refusedBytes + host.pressure.headroomBytes(), refusedBytes))) {
             refusedBytes = 0;
         }
         aside.values().removeIf(each -> {
@@ -280,6 +288,7 @@ final class SnapshotFetcher {
 
         private void refuse(long wholeBytes) {
             refusedBytes = wholeBytes;
+            refusedAt = host.pulse.now();
             waitForRoom("this disk would be short with one more store");
         }
 

@@ -16,6 +16,7 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
+import larkspur.replication.Stores;
 import larkspur.simulators.Provider;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
@@ -185,6 +186,25 @@ class FullDiskTest {
             shop.idle(60);
             assertThat(disk(shop, JOINER).spareBytes("stores")).isGreaterThan(SHORT_BYTES);
             assertThat(disk(shop, JOINER).usedBytes()).isGreaterThan(4 * MIB);
+            disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
+            shop.heal();
+        });
+    }
+
+    /** Only a new offer shows that a store has shrunk. */
+    @Test
+    void aNodeThatHasRefusedAStoreIsOfferedOneAgain() {
+        withBacklog(shop -> {
+            Fleet fleet = shop.world.fleet;
+            disk(shop, JOINER).setCapacity(24 * MIB);
+            shop.world.caretaker.addLike(fleet.profile(0));
+            shop.idle(30);
+            Stores joiner = fleet.cluster().stores(JOINER);
+            assertThat(joiner.refusesNewStores()).isTrue();
+            assertThat(joiner.status()).allMatch(Stores.ReplicaStatus::ready);
+
+            shop.world.simulation.runUntil(
+                    () -> !joiner.status().stream().allMatch(Stores.ReplicaStatus::ready), Duration.ofMinutes(3));
             disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
             shop.heal();
         });
