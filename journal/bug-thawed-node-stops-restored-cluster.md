@@ -10,4 +10,6 @@ first, since a paused machine's clock may have stood still. Test: `IdentityTest.
 The scripted restore then showed that leftover nodes which held the whole directory met a founder only by chance, one of them not in 20 s. A node that finds no
 leader now calls on the founders.
 
+A later model tester read that the wait was counted from the first meeting with a node's number, so a second thaw had none. It now begins anew after a silence of ten heartbeats (`VettingTest`).
+
 **Cost.** Two histories that both work serve side by side for those 5 s.

@@ -16,6 +16,7 @@ confirmed follow it as old disks do. Otherwise the younger history stops, as for
 id and map, answered 404 for its own cluster's orders, and got sound nodes of both clusters stopped. Whoever is dialled at the address of a node that has left must now show exactly this cluster's id
 in the handshake, which a restored folder has. And a confirmed node is never stopped for the sake of another cluster. Test: `PeerNetworkTest.theAddressOfANodeThatHasLeft…`.
 
-**What is left.** Two histories that both work serve side by side for about 5 s. A backup that is restored at addresses which the running cluster has never had can't be found by it, and nor can one from before clusters had ids.
+**What is left.** Two histories that both work serve side by side for about 5 s. A backup that is restored at addresses which the running cluster has never had can't be found by it, and nor can one from before clusters had ids, or with an old secret or other providers.
+Restored nodes can't wait for that call: their disks are those of a cluster that has only lost power, and name nobody to wait for. `IdentityTest.andTheRestoredNodesServeNothingMeanwhile` is expected to fail.
 
 **Cost.** One node dials retired nodes' addresses for good, up to four times a second. It logs nothing when they don't answer.

@@ -34,6 +34,9 @@ final class Vetting {
 
     private static final int RECENT_HEARTBEATS = 5;
 
+    /** With a node whose map is apart. The two ask each other at every heartbeat, so a long silence ends it. */
+    private record Meeting(long firstNanos, long latestNanos) {}
+
     private record Dissent(Era era, long atNanos) {}
 
     private final Loop loop;
@@ -43,7 +46,7 @@ final class Vetting {
     private final long startedNanos;
     private final Map<Integer, Long> contradictedSinceNanos = new HashMap<>();
     private final Set<Integer> refused = new HashSet<>();
-    private final Map<Integer, Long> apartSinceNanos = new HashMap<>();
+    private final Map<Integer, Meeting> meetings = new HashMap<>();
     private final Map<Integer, Dissent> dissents = new HashMap<>();
     private @Nullable Long confirmedNanos;
     private @Nullable Long leaderHeardNanos;
@@ -110,7 +113,12 @@ final class Vetting {
         if (other.hasConfirmedMillis() && !ClusterId.agree(one.getCluster(), other.getCluster())) {
             return false;
         }
-        long apartNanos = loop.nanoTime() - apartSinceNanos.computeIfAbsent(node, _ -> loop.nanoTime());
+        long now = loop.nanoTime();
+        Meeting last = meetings.get(node);
+        Meeting meeting = new Meeting(
+                last != null && now - last.latestNanos < 2 * recently().toNanos() ? last.firstNanos : now, now);
+        meetings.put(node, meeting);
+        long apartNanos = now - meeting.firstNanos;
         return one.hasConfirmedMillis()
                 && one.getLed()
                 && (!other.hasConfirmedMillis()

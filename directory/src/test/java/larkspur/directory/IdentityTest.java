@@ -12,7 +12,9 @@ import larkspur.replication.Stores;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are empty, of another cluster, or left out of a restore. */
 class IdentityTest {
@@ -100,8 +102,8 @@ class IdentityTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void drainedFoundersThatCanNotReadTheirMapsServeNoSecondCluster(boolean errorPasses) {
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void drainedFoundersThatCanNotReadTheirMapsServeNoSecondCluster(boolean errorPasses, boolean othersAreDown) {
         Town town = DirectoryTest.movedHouse(new Town(1, 3));
         town.run(15);
         for (int node : FOUNDERS) {
@@ -113,13 +115,14 @@ class IdentityTest {
                 disk.makeAllReadable();
             }
         }
-        List.of(3, 4, 5).forEach(town.cluster::kill);
+        List<Integer> down = othersAreDown ? List.of(3, 4, 5) : List.of();
+        down.forEach(town.cluster::kill);
         town.run(5);
         FOUNDERS.forEach(town.cluster::start);
         town.run(60);
         assertNoneTakesPart(town, FOUNDERS);
-        assertThat(town.atlas(0).seats()).hasSize(errorPasses ? 6 : 3);
-        List.of(3, 4, 5).forEach(town.cluster::start);
+        assertThat(town.atlas(0).seats()).hasSize(errorPasses || !othersAreDown ? 6 : 3);
+        down.forEach(town.cluster::start);
         town.run(60);
         assertNoneTakesPart(town, FOUNDERS);
         town.awaitCounting();
@@ -406,6 +409,20 @@ class IdentityTest {
         List.of(3, 4, 5).forEach(node -> town.cluster.process(node).resume());
         town.run(15);
         assertThat(town.stopped).containsOnlyKeys(FOUNDERS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Until the later nodes are heard, nothing tells the restored ones from nodes that have lost power",
+            withExceptions = AssertionError.class)
+    void andTheRestoredNodesServeNothingMeanwhile() {
+        Town town = new Town(1, 3);
+        Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
+        DirectoryTest.movedHouse(town).restore(backup, FOUNDERS);
+        List.of(3, 4, 5).forEach(node -> town.cluster.process(node).pause());
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(3);
+        assertNoneTakesPart(town, FOUNDERS);
     }
 
     @Test
