@@ -200,7 +200,7 @@ rejected order ends `rejected` where it stayed `stuck`. `SameEndingTest.aRenewal
 cancellation's mark. In seed 7000602 no provider had heard of the cancellation, and the release followed a rejection after the first of two restores. A release now counts only under a cancellation's key.
 
 `IdentityTest.drainedFoundersThatCanNotReadTheirMaps…` relied on the running cluster never calling the founders, which [it now does](bug-two-clusters-after-a-restore.md). It makes the same
-assertions with the other nodes stopped, and again requires the founders to take no part once those are back. Two cases of `StartingIT` replace `up`'s new warm-up in a command, and not its old one.
+assertions with the other nodes stopped, and with them running requires the founders to have the true map and take no part. A model tester read the first version, which lacked the second case. Two cases of `StartingIT` replace `up`'s new warm-up in a command, and not its old one.
 
 ## Stricter judges, and the feed's jumps
 
