@@ -42,9 +42,13 @@
 ## What the judges still let through
 
 - Orders that a restore lost, and cancellations that reached no provider before it, are only counted. The README lists both.
+- In `RestoreTest`, one hold and its void for a cancelled order whose mark reached only the warehouse. To prevent it, every authorization after a restart of all nodes would have to wait for the
+  warehouse, so that its outage stopped payment too. That was not built. The README lists it, and `aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold` is expected to fail.
+- After a restore, a status may go back until the order ends as before, which the README lists, and the simulation drops a forgotten capture that got no verdict, which no look-up shows.
 - A forgotten job explains a hold of any order, since a job names none. A read before the restore that shows no such replay now contradicts it.
 - `verify` judges the retry budget only when it is told it, since a cluster's budget may have changed since a history. It can't know when a node was paused or cut off, so it
-  can't hold a reason to 3 s, or `delayed` against a fault. The outside check does both, in its outages. `verify` judges neither poison, failover nor the feed.
+  can't hold a reason to 3 s, or `delayed` against a fault. The outside check does both, in its outages. `load` reads an order only in its first seconds, so the rule of 13 s seldom has evidence outside the simulation.
+  `verify` judges neither poison, failover nor the feed.
 - The outside check does not time a fault while it leaves no majority, for which nothing is promised.
 
 **Cost.** `verify` reads each node's `/metrics` once, and says so if it can't.

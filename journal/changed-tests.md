@@ -135,7 +135,7 @@ a lost order or a false answer. Most judges became stricter (bug-17-checkers-exc
 | `Excuses.followsForgottenReplay` counts a bulk job | A job in the lost time made a hold (seed 36208), and a job names no order | Any job, even a refused or filtered one, covers every order | A job that was not sent, was refused or matched nothing no longer counts, and a second hold now needs such a replay too, where any in the lost time passed. A job that took other orders still covers this one |
 | The outside check lets `replays` rise on a confirmed order, and exceed its events | A failed capture's replay now counts, and makes no event | It isn't tied to a refused capture | Both now need a capture that the ledger shows as refused |
 | The simulation's `Topic`, the same | The same | It covered every confirmed order | Narrowed to failed captures |
-| `RestoreTest` allows a cancelled order one more hold if payment had never heard of it, and asks later | The mark is only at the warehouse. Orders now stick before their look-up | Commands at once after a restore are no longer sent there | Open |
+| `RestoreTest` allows a cancelled order one more hold if payment had never heard of it, and asks later | The mark is only at the warehouse. Orders now stick before their look-up | Commands at once after a restore are no longer sent there | Narrowed to one hold and its void, and nothing else. The hold is a known issue, with a test that is expected to fail |
 | `GrowthTest` without stalled writes | It failed 2 of 30 seeds at e63b189 | A fault was taken out | A second test has the stalls, and up to 60 s more for orders to leave |
 | `RandomFaultsTest` plants its late sync under 200 cuts of power, not 20 | The old log gave up everything over one lost frame, so 20 caught it in 20 of 20 seeds, and now in 11 | It is a changed workload, and shows a tenth of the sensitivity | Replaced: the sound cluster and the planted one both play the 20 cuts on all 25 seeds, and at least a fifth must lose an acknowledged write |
 | `BadOrdersTest` gives throttled orders 40 s to stick, not 25 | They now pause between tries | A timing was changed to keep a new test passing | The 25 s are back, as [the system was at fault](bug-throttled-order-waits-twice.md) |
@@ -186,8 +186,7 @@ The stubs of the client's and the load's tests give their errors the API's conte
 
 `LostDiskTest.aTransferFinishesAlthoughItOutlastsTheLog` required a store's folder to hold only `rows`. It now passes over the [file that names the epoch](bug-late-log-mount.md), and still allows nothing else. Nobody else has read the change.
 
-Independent model testers read most of the changes above, and did not run them. What they found looser was tightened again, but for these: the outside check lets `replays` rise by any amount after one refused capture;
-`StartingIT` no longer asserts that the last start's settings are used; and the tests that now need an operator's word or expect a 503 are as exact, for a weaker promise.
+Independent model testers read most of the changes above, and did not run them. What they found looser was tightened again. The tests that now need an operator's word or expect a 503 are as exact, for a weaker promise.
 An independent model tester of the saga read three more changes. `Closing` left out every dead letter of a charged order, so a restart could have added one; it now lets only intake's letter of such an order go.
 The two cases of `SagaTest` are nearly as strict: a false error before the restore, with none after it, would pass. The one-service case of `BeyondARestoreTest` is stricter, but does not assert that the refused request made no order.
 Nobody has read the change to `LostDiskTest`, or the tightenings that followed those readings.
@@ -221,4 +220,4 @@ Bug 17's file lists what became stricter. `StartingIT` again requires the last s
 a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s stores now have a shard in their names, as all real ones do. `DirectoryTest` lets a drained node's `stores/` keep the [file that names its log](bug-log-of-another-history.md), and nothing else. Nobody else has read these changes.
 
 A forgotten replay explains one hold, and the simulation counted a single order's replay only if it was answered 202. In seed 2140203 one got no decision, was made, and was forgotten, so two replays made two holds. Such a replay now
-counts for its own order, as a job whose answer is lost already did.
+counts for its own order, as a job whose answer is lost already did. A model that did not write it read the change, and accepts it: such a replay may have run, and it still explains one hold at most.

@@ -14,11 +14,13 @@ import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.Provider;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes are restored from a copy that is older than what the providers have done, and they have forgotten its keys. */
 class RestoreTest {
@@ -126,6 +128,20 @@ class RestoreTest {
             shop.idle(PARKING_SECONDS);
 
             assertReconciled(shop, order, state, ending, before);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "payment asks only its own provider", withExceptions = AssertionError.class)
+    void aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold() {
+        run(Layout.APART, shop -> {
+            SeenOrder order = reach(shop, State.REPLAYING_AT_PAYMENT, Ending.CANCELLED_BUT_NOT_VOIDED);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, State.REPLAYING_AT_PAYMENT, Ending.CANCELLED_BUT_NOT_VOIDED);
+            restore(shop, copy);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.executed()).doesNotContain("authorize");
         });
     }
 
@@ -478,6 +494,9 @@ class RestoreTest {
             assertThat(since)
                     .as("what was done for a cancelled order")
                     .doesNotContainAnyElementsOf(FORWARD.subList(unheard ? 1 : 0, FORWARD.size()));
+            if (since.contains("authorize")) {
+                assertThat(since).containsExactly("authorize", "void");
+            }
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
                     .containsExactly("cancelled", "none", "uncharged");
