@@ -11,18 +11,23 @@ An order is confirmed on its booking alone. Until its capture reaches payment, o
 | The same, if the provider hung | A look-up that may have closed a key put its call in doubt, as if a request had been sent | `Call.Doubt` tells the two apart |
 | A rejected or cancelled order read `stuck`, although the provider that was up knew better | One provider's answer was used only for the charge | Reads and replays get 503 until the other answers, and the order does not get stuck for five minutes |
 | It was stuck on a booking in doubt, and the replay had booked under the next key | Only a later step or a capture counted as a trace | So does a later key, or more holds than its replays explain |
-| Its hold had expired by the restore, and it read `stuck`, `hold_expired` | The booking was judged by today's time | A booking that the step never asked for confirms the order, as it did then. So does one whose answer or news was on its way at the cold start |
+| Its hold had expired by the restore, and it read `stuck`, `hold_expired` | The booking was judged by today's time | A booking that the step never asked for confirms the order, as it did then |
 
 **Wrong guess.** Resuming every order that got stuck since the start and has a booking. After a plain restart a booking in doubt looks the same, and that order would be [charged with no operator](bug-02-stuck-order-charged-after-restart.md).
 
-**Tests.** `ForgottenEndingTest`. All but two of its cases failed before. Those guard what may still be cancelled.
+**Tests.** `ForgottenEndingTest`. Most of its cases failed before. The rest guard what a plain restart must keep.
 
 **Cost.** After a restart of all nodes, a stuck order with a hold can't be cancelled while the warehouse is down. One whose booking in doubt had executed can't be cancelled at all (409 `booked`), unless a replay fails for good.
-If all nodes are down from a booking until its hold's end, the order is confirmed with `charge: failed` where it got stuck.
 An order that got stuck after a restore and then goes on counts a replay that nobody asked for. One more field in a stored call, and two in an open order.
 
-**What the fix broke.** An independent model tester of this change found that a booked order whose card kept failing could be neither replayed nor cancelled after a plain restart. A replay that has voided the hold and
-made no other now frees the cancellation too (`orVoidsItsHoldAndCanMakeNoOther`).
+**What the fix broke.** An independent model tester of this change found that a booked order whose card kept failing could be neither replayed nor cancelled after a plain restart. A replay that is stuck in its renewal
+now frees the cancellation too (`orCanNotRenewItsHold`). My first repair asked for the void to be answered, and the next tester made that fail instead.
+
+**A fix that was undone.** I also let a booking confirm its order if its answer or news was on its way at the cold start, since a restore may have forgotten a confirmation. That next tester showed that a plain restart then
+shipped an order unpaid, which is worse (`butAPlainRestartConfirmsNothingOnAHoldThatHasEnded`). After a restore such an order is again stuck if its hold has ended, and `BeyondARestoreTest.soIsOneThatWasWaitingOnIt…` is expected to fail.
+
+**Left for lack of time.** The same tester found that a renewal in the ledger does not always bring such an order back. Its new hold may have ended too, or an earlier replay may have made none, so that the count proves nothing.
+Intake could count the holds that it has heard of, and tell shipping that the booking stands.
 
 ## What can't be had
 

@@ -130,6 +130,26 @@ class BeyondARestoreTest {
     }
 
     @Test
+    @ExpectedToFail(value = "after a plain restart it would ship unpaid", withExceptions = AssertionError.class)
+    void soIsOneThatWasWaitingOnItAndWhoseHoldHasEndedSince() {
+        String status = outcome(SMALL, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse capture");
+            shop.idle(20);
+            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
+            restore(shop, copy);
+            shop.idle(20);
+            return shop.read(order).getStatus();
+        });
+
+        assertThat(status).isEqualTo("confirmed");
+    }
+
+    @Test
     @ExpectedToFail(value = "only payment has heard of the decline", withExceptions = AssertionError.class)
     void anOrderThatWasDeclinedInAReplayCanNotBeCancelledWhilePaymentIsDown() {
         Exchange answer = outcome(SMALL, shop -> {

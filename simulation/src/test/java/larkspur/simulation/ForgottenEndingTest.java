@@ -115,23 +115,21 @@ class ForgottenEndingTest {
         });
     }
 
-    /** The copy has shipping waiting for the booking's answer, or intake failing on its news. */
+    /** The restart finds shipping waiting for the booking's answer, or intake failing on its news. Nobody has been told anything. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void evenIfItWasBookedBeforeTheCopy(boolean answered) {
+    void butAPlainRestartConfirmsNothingOnAHoldThatHasEnded(boolean answered) {
         run(Layout.TOGETHER, shop -> {
-            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':90}");
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             shop.fail(answered ? new String[0] : new String[] {"lose_reply book", "refuse lookup"});
             shop.world.fleet.poison().failEvents("intake", answered);
             SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
             shop.idle(1);
             Backups.Copy copy = shop.world.backups.take();
             shop.world.fleet.poison().failEvents("intake", false);
-            confirmUncaptured(shop, order);
-            shop.idle(90);
             restore(shop, copy);
 
-            assertEnds(shop, order, "confirmed");
+            assertEnds(shop, order, "stuck");
         });
     }
 
@@ -169,14 +167,15 @@ class ForgottenEndingTest {
         });
     }
 
-    @Test
-    void orVoidsItsHoldAndCanMakeNoOther() {
+    @ParameterizedTest
+    @ValueSource(strings = {"void", "authorize"})
+    void orCanNotRenewItsHold(String failing) {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             SeenOrder order = bookedInDoubtBeforeARestart(shop);
-            shop.fail("refuse authorize");
+            shop.fail("refuse " + failing);
             shop.intervene("replay", order);
-            shop.idle(PARKING_SECONDS);
+            awaitStuck(shop, order);
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             assertEnds(shop, order, "cancelled");

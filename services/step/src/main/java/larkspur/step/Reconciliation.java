@@ -116,19 +116,15 @@ final class Reconciliation {
             return new Ended(ledger.isCalledOffByDecline());
         }
         // The booking of an order that was confirmed stands, whatever has become of its hold.
-        boolean stands = ledger.wasConfirmed() || (mayHaveConfirmed(call) && ledger.holdExpiresAt() != Holds.GONE);
+        boolean stands = ledger.wasConfirmed() || (isBookingForgotten(call) && ledger.holdExpiresAt() != Holds.GONE);
         return madeOrDue(ledger.outcome(effect), request.withHoldUntil(stands ? 0 : ledger.holdExpiresAt()));
     }
 
-    /**
-     * A booking that the step has not asked for confirmed the order at a time which a restore has forgotten, even if no capture got
-     * through. So may one whose answer was awaited at the cold start, and a moment later it would have done so anyway.
-     */
-    private boolean mayHaveConfirmed(Call call) {
-        boolean awaited = call.incarnation() != 0 && call.incarnation() != incarnation;
+    /** Only a restore leaves a booking that the step has not asked for. It confirmed the order then, even if no capture got through. */
+    private boolean isBookingForgotten(Call call) {
         return effect == Effect.BOOKING
                 && ledger.made(effect)
-                        .filter(booking -> awaited || !ledger.isAnswerTo(call, booking))
+                        .filter(booking -> !ledger.isAnswerTo(call, booking))
                         .isPresent();
     }
 

@@ -11,7 +11,6 @@ import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
-import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Message;
 
@@ -42,7 +41,7 @@ final class Bookings {
                 && Holds.needsRenewal(expiresAt, order.providerMillis())) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));
             Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
-        } else if (!Holds.hasExpired(expiresAt, order.providerMillis()) || mayHaveConfirmed(order, work, expiresAt)) {
+        } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
             confirm(order, booked);
         } else {
             order.change(state -> state.holdExpiresAt = expiresAt);
@@ -52,11 +51,6 @@ final class Bookings {
                 Reconciler.doubt(order);
             }
         }
-    }
-
-    /** News from before a cold start may have been handled in time, and a restore may have forgotten that. */
-    private static boolean mayHaveConfirmed(StoredOrder order, OrderWork work, long expiresAt) {
-        return work.reconcile() && order.state().foundEnding == Ending.SHIPMENT_BOOKED && expiresAt != Holds.GONE;
     }
 
     private static void confirm(StoredOrder order, ShipmentBooked booked) {

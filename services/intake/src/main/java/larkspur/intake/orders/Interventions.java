@@ -82,8 +82,7 @@ public final class Interventions {
     private static boolean isBeyondReplay(StoredOrder order) {
         OrderState state = order.state();
         return state.replayAskedIn == order.tx().incarnation()
-                && (state.reason == Reason.PROCESSING_ERROR
-                        || (state.isRenewing() && (state.reason == Reason.HOLD_EXPIRED || state.hold == Hold.NONE)));
+                && (state.reason == Reason.PROCESSING_ERROR || state.isRenewing());
     }
 
     /** No step may be making a forward call for the order. */
