@@ -27,6 +27,7 @@ a read with a key on a new connection took 9.7 s before, and 13 ms in the median
 
 **A key on a connection that was resting** still waited for the rest's end, as in a proxy's pool after a health check. The next request is now read all the same. One without a key waits for its answer, so the delay falls on the caller that caused it. One that offers a key is
 handled at once, and a false key gets one request ahead and no more. Beside 1,000 pollers, ten orders took 0.18 to 4.18 s before, and 0.03 s at worst after. One run each. The tests are `StrangersTest.aRequestWithAKeyDoesNotWaitForWhatItsConnectionOwes` and `aFalseKeyGetsOneRequestAheadAndNoMore`.
+An independent model tester of that change found that an order of 24 KB still rested at its 16th KiB. The body of a request that offers a key no longer counts, up to the limit on one body (`norDoesOneWithALargeBody`).
 
 **Handshakes** waited in one queue, so a flood could delay a new caller by 4,096 of them, or shut it out. Addresses now take turns (`HandshakesTest`). This was reasoned, and not run on real processes. Within one address nothing tells a flood from a storefront until the
 handshake is done, so `norACallerAtItsOwnAddress` is expected to fail.

@@ -44,6 +44,7 @@ final class Caller extends ByteToMessageDecoder {
     private boolean lacksTls;
     private boolean vouchedFor;
     private long requests;
+    private long keyedBodyBytes;
     private boolean resting;
 
     /** While it waits its turn as a stranger, its requests that offer no key. Otherwise null. */
@@ -126,6 +127,15 @@ final class Caller extends ByteToMessageDecoder {
             setResting(false);
             due.forEach(Runnable::run);
         }
+    }
+
+    void noteKeyedBody(int bytes) {
+        keyedBodyBytes += bytes;
+    }
+
+    /** Of all its requests that have offered a key, true or not. */
+    long keyedBodyBytes() {
+        return keyedBodyBytes;
     }
 
     int requestsAhead() {

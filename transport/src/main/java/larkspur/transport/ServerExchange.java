@@ -64,6 +64,9 @@ abstract class ServerExchange implements Exchange {
     final boolean append(ByteBuf piece) {
         boolean fits = body.size() + piece.readableBytes() <= caller.server.maxBodyBytes;
         if (fits) {
+            if (!caller.isVouchedFor() && offersKey()) {
+                caller.noteKeyedBody(piece.readableBytes());
+            }
             body.append(piece);
         }
         return fits;
@@ -79,7 +82,7 @@ abstract class ServerExchange implements Exchange {
             return;
         }
         caller.noteRequest();
-        if (caller.isWaiting() && headers.get("authorization") == null) {
+        if (caller.isWaiting() && !offersKey()) {
             holdMemory();
             caller.postpone(this::handle);
         } else {
@@ -195,6 +198,10 @@ abstract class ServerExchange implements Exchange {
         }
         answered = true;
         return !abandoned && caller.channel.isOpen();
+    }
+
+    private boolean offersKey() {
+        return headers.get("authorization") != null;
     }
 
     private boolean isHead() {

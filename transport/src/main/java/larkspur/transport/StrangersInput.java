@@ -23,6 +23,9 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
     /** It rests between requests, since the next may have a key, and otherwise only after this much input. */
     private static final int GRACE_BYTES = 16 << 10;
 
+    /** TLS passes nothing of a record on until it has all of it. */
+    private static final int RECORD_BYTES = 16 << 10;
+
     private final Caller caller;
     private final Strangers strangers;
     private final NettyLoop loop;
@@ -36,6 +39,7 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
     private long readBytes;
     private long owedNanos;
     private long requestsCharged;
+    private long keyedBodyBytesCharged;
     private long chargedUntil;
 
     private StrangersInput(Caller caller, Strangers strangers) {
@@ -95,7 +99,9 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
         charge(passedBytes);
     }
 
-    private void charge(long bytes) {
+    private void charge(long inputBytes) {
+        // A key is judged only once its request is whole, so one body's worth is no reason to rest.
+        long bytes = inputBytes - Math.min(caller.keyedBodyBytes() - keyedBodyBytesCharged, caller.server.maxBodyBytes);
         long now = loop.nanoTime();
         owedNanos += now - chargedUntil;
         chargedUntil = now;
@@ -114,6 +120,7 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
     private void settle(long now) {
         Duration rest = strangers.charge(now - owedNanos, now);
         requestsCharged = caller.requests();
+        keyedBodyBytesCharged = caller.keyedBodyBytes();
         owedNanos = 0;
         passedBytes = 0;
         readBytes = 0;
@@ -128,7 +135,7 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
         chargedUntil = loop.nanoTime();
         caller.endWaiting();
         if (caller.channel.isOpen()) {
-            charge(Math.max(passedBytes, readBytes));
+            charge(Math.max(passedBytes, readBytes - RECORD_BYTES));
         }
         ChannelHandlerContext ctx = caller.channel.pipeline().context(this);
         if (ctx != null && !held.isEmpty()) {
@@ -147,7 +154,7 @@ final class StrangersInput extends ChannelInboundHandlerAdapter {
             if (caller.isVouchedFor()) {
                 ctx.pipeline().remove(this);
             } else {
-                charge(readBytes);
+                charge(readBytes - RECORD_BYTES);
             }
         }
     }

@@ -130,6 +130,22 @@ class StrangersTest {
     }
 
     @Test
+    void norDoesOneWithALargeBody() throws IOException {
+        try (Rig rig = new Rig()) {
+            List<String> handled = new CopyOnWriteArrayList<>();
+            HttpServer server = serveWithEndlessRests(rig, handled);
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                int length = 60_000;
+                write(socket, "/first", "");
+                write(socket, "/key", "Authorization: good\r\nConnection: close\r\nContent-Length: " + length + "\r\n");
+                socket.getOutputStream().write(new byte[length]);
+                assertThatCode(() -> socket.getInputStream().readAllBytes()).doesNotThrowAnyException();
+            }
+            assertThat(handled).containsExactly("/first", "/key");
+        }
+    }
+
+    @Test
     void aFalseKeyGetsOneRequestAheadAndNoMore() throws IOException {
         try (Rig rig = new Rig()) {
             List<String> handled = new CopyOnWriteArrayList<>();
