@@ -88,7 +88,7 @@ public final class RaftStores implements Stores {
         if (logId.namesAnotherLog() || unopened.stream().anyMatch(store -> host.log.isBlank() || lacksItsLog(store))) {
             return Optional.of(
                     "The log is missing or empty, or is not the one that this folder and its stores were last used with. Nothing has been deleted."
-                            + " Mount the disks of log/ and stores/, or put their files back. If they are lost, use an empty folder once"
+                            + " Mount the disks of log/ and stores/, or put their files back. If they are lost, or the log's end is damaged, use an empty folder once"
                             + " the peers are ready, or a backup if no peer has a copy");
         }
         return logId.missingFile()

@@ -32,6 +32,9 @@ final class LogRecovery {
     /** What the last frame so far says of the segment after its own, or 0. */
     private int promisedBytes;
 
+    /** The last segment that was found to be cut short. That shows at its start, but what is lost is its end. */
+    private long cutNumber;
+
     LogRecovery(Disk disk, Function<String, GroupLog> groups) {
         this.disk = disk;
         this.groups = groups;
@@ -80,7 +83,7 @@ final class LogRecovery {
                 found(previous.damagedAt(previous.end()));
             }
         }
-        votesInDoubt &= !restates;
+        votesInDoubt &= !restates || segment.number() == cutNumber;
         promisedBytes = 0;
         while (body.hasRemaining()) {
             byte[] name = new byte[Byte.toUnsignedInt(body.get())];
@@ -95,6 +98,7 @@ final class LogRecovery {
 
     private void requireSize(Segment segment, int leastBytes) {
         if (segment.sizeBytes() < leastBytes) {
+            cutNumber = segment.number();
             found(new Corruption("The log's file " + Segment.path(segment.number()) + " has been cut short"));
         }
     }

@@ -2,6 +2,7 @@ package larkspur.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage on more than one disk of a group. The group may stop, but it never goes on without what it acknowledged. */
 class DamagedCopiesTest {
@@ -356,6 +358,44 @@ class DamagedCopiesTest {
         disk.overlay(stale);
 
         assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("is not the one");
+    }
+
+    @Test
+    void aLogThatIsCutShortAfterAnOrderlyStopIsMadeGoodByThePeers() {
+        loseTheLogsEndAfterAnOrderlyStop(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like a copy of the running node's log", withExceptions = AssertionError.class)
+    void soIsOneWhoseLastPageReadsAsZeros() {
+        loseTheLogsEndAfterAnOrderlyStop(false);
+    }
+
+    private static void loseTheLogsEndAfterAnOrderlyStop(boolean cut) {
+        Office young = new Office(1, 3, new Limits(8 << 20, 32, 64 << 20, Duration.ofSeconds(2), 1 << 16, 48 << 20));
+        young.awaitLeader(0);
+        young.run(2);
+        young.cluster.stores(2).handOver(() -> {});
+        young.cluster.kill(2);
+        SimulatedDisk disk = young.cluster.disk(2);
+        String path = oldest(disk, "log");
+        byte[] bytes = disk.open(path).read(0, (int) disk.open(path).size());
+        int end = bytes.length;
+        while (bytes[end - 1] == 0) {
+            end--;
+        }
+        disk.delete(path);
+        try (Disk.File segment = disk.open(path)) {
+            segment.write(
+                    0,
+                    ByteBuffer.allocate(cut ? end - 4096 : bytes.length)
+                            .put(bytes, 0, end - 4096)
+                            .rewind());
+            segment.sync();
+        }
+
+        assertThatCode(() -> young.cluster.start(2)).doesNotThrowAnyException();
+        young.checkEveryReplica();
     }
 
     /** What it would rebuild there could pass for its state at any later start before the mounts. */

@@ -161,8 +161,8 @@ class LostDiskTest {
         office.checkEveryReplica();
         office.run(15);
         assertThat(office.cluster.disk(A).list("stores/test-0"))
-                .filteredOn(name -> !name.startsWith("epoch-"))
-                .containsExactly("rows");
+                .map(name -> name.replaceFirst("^epoch-.*", "epoch"))
+                .containsExactly("epoch", "rows");
         assertThat(office.cluster.disk(A).list("log")).hasSizeLessThan(16);
     }
 
