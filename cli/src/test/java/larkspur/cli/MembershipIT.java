@@ -43,6 +43,28 @@ class MembershipIT {
         }
     }
 
+    @Test
+    void andHandsThoseOnToANodeThatRestarts() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s")) {
+            cluster.run("up", "--nodes=5").succeeded();
+            cluster.run("down").succeeded();
+            String old = cluster.file().path("operator_key").asString();
+            Files.writeString(
+                    Secrets.file(dir), Files.readString(Secrets.file(dir)).replace(old, "a-new-key"));
+            Api api = new Api(List.of(), "a-new-key", cluster.trust());
+            cluster.startByHand(3);
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(3).resolve("/livez")));
+            Process founder = cluster.startByHand(0);
+            await().atMost(Run.PATIENCE)
+                    .until(() -> api.peek(cluster.url(3).resolve("/v1/nodes")).isPresent());
+            founder.destroyForcibly().waitFor();
+
+            cluster.startByHand(4);
+            await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(4).resolve("/livez")));
+            assertThat(api.peek(cluster.url(4).resolve("/v1/nodes"))).isPresent();
+        }
+    }
+
     /** The simulators answer under both names, so only the node's log shows the new address. */
     @Test
     void andNewLimitsAndProviderAddressesWithoutARestart() throws Exception {

@@ -77,7 +77,8 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     /** @param patience how long it waits for a founder's settings, if the cluster is only starting */
     Welcome enter(Trust trust, Duration patience) throws IOException, InterruptedException {
         Optional<Welcome> stored = stored();
-        Application.Builder application = Application.newBuilder().setProfile(profile);
+        Application.Builder application =
+                Application.newBuilder().setProfile(profile).setCluster(history.cluster());
         // A new secret can't open the stored answer, and the URL may be new too.
         stored.map(Welcome::getNode)
                 .or(() -> history.cluster().equals(ClusterId.NONE) ? Optional.empty() : LayoutFile.nodeOf(dataDir))
@@ -105,7 +106,10 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
      * have moved, and then only the members lead to them. Those who are asked also learn where this node is.
      */
     Optional<Welcome> withFoundersSettings(Welcome welcome, Trust trust) throws InterruptedException {
-        Application application = enquiry().setNode(welcome.getNode()).build();
+        Application application = enquiry()
+                .setNode(welcome.getNode())
+                .setCluster(welcome.getMap().getCluster())
+                .build();
         // A founder's machine may serve another cluster by now, whose nodes on empty folders have no id yet.
         Predicate<Welcome> ofCluster = answer -> isOfCluster(answer)
                 && ClusterId.leadsTo(

@@ -185,6 +185,7 @@ final class NodeProcess {
         }
         network.relist(current.peers().stream().map(NodeProcess::peer).toList());
         running.providers.moveTo(current);
+        running.reception.handOn(welcome);
         running.node.tuner().accept(current);
         LOG.info("Took up a founder's settings: {}", current);
     }

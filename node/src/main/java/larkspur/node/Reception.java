@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import larkspur.directory.ClusterId;
 import larkspur.directory.Directory;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
@@ -20,8 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
 record Reception(
         NodeSettings settings,
         boolean firstHand,
-        String clusterJson,
-        Regions regions,
+        AtomicReference<Welcome> handedOn,
         ListConfirmation list,
         Directory directory,
         Pace pace,
@@ -41,12 +42,22 @@ record Reception(
         this(
                 settings,
                 firstHand,
-                JsonMapper.shared().writeValueAsString(settings.cluster()),
-                regions,
+                new AtomicReference<>(Welcome.newBuilder()
+                        .setSettings(JsonMapper.shared().writeValueAsString(settings.cluster()))
+                        .setRegions(regions)
+                        .build()),
                 list,
                 directory,
                 pace,
                 api);
+    }
+
+    /** From now on it passes these settings on, and not those that the node started with. */
+    void handOn(Welcome founders) {
+        handedOn.set(Welcome.newBuilder()
+                .setSettings(founders.getSettings())
+                .setRegions(founders.getRegions())
+                .build());
     }
 
     @Override
@@ -81,7 +92,11 @@ record Reception(
             exchange.respond(
                     text(409, "--url must be the new node's own, and " + url + " is node " + settings.id() + "'s."));
         } else if (application.hasNode()) {
-            directory.locate(application.getNode(), application.getProfile().getPeer());
+            // This machine may once have been a founder of another cluster, whose nodes still ask here.
+            if (ClusterId.agree(
+                    application.getCluster(), directory.atlas().history().cluster())) {
+                directory.locate(application.getNode(), application.getProfile().getPeer());
+            }
             exchange.respond(welcome(application.getNode()));
         } else if (!directory.atlas().hasCluster()) {
             exchange.respond(text(503, "Its data folder belongs to no cluster yet."));
@@ -106,11 +121,9 @@ record Reception(
     }
 
     private HttpResponse welcome(int node) {
-        Welcome welcome = Welcome.newBuilder()
+        Welcome welcome = Welcome.newBuilder(handedOn.get())
                 .setNode(node)
-                .setSettings(clusterJson)
                 .setFirstHand(firstHand)
-                .setRegions(regions)
                 .setCalls(list.isConfirmed())
                 .setMap(directory.atlas().since(0))
                 .setConfirmed(directory.isConfirmed())
