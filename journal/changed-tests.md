@@ -221,3 +221,6 @@ a real node would refuse, and ended 128 KB under the line. `StoreFolderTest`'s s
 
 A forgotten replay explains one hold, and the simulation counted a single order's replay only if it was answered 202. In seed 2140203 one got no decision, was made, and was forgotten, so two replays made two holds. Such a replay now
 counts for its own order, as a job whose answer is lost already did. A model that did not write it read the change, and accepts it: such a replay may have run, and it still explains one hold at most.
+
+A node that learns that it has been declared gone halts, and the simulation played that only if the news came in a message. In seed 2150804 the node was elected and learned it from its own commit, which ended the run. The simulation now
+plays the halt from any task, and only for that very error, where it took any `IllegalStateException` of a gone node.

@@ -1,6 +1,5 @@
 package larkspur.simulation;
 
-import com.google.protobuf.MessageLite;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
@@ -13,7 +12,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
@@ -278,7 +276,7 @@ final class Fleet {
 
     private Machine planted(Machine machine) {
         return plant.machine(machine.with(
-                haltingIfGone(machine.node(), plant.network(machine.node(), machine.network(), machine.loop())),
+                plant.network(machine.node(), machine.network(), machine.loop()),
                 plant.disk(machine.disk(), machine.loop())));
     }
 
@@ -286,11 +284,12 @@ final class Fleet {
         int node = process.node();
         Host host = host(node);
         lastStartMicros = story.micros();
+        process.onHalt(halt -> haltIfGone(node, halt));
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
         InstantSource clock = () -> story.now().plus(CLOCK_STEP.multipliedBy(host.clockSteps));
         Network network = new Tap(
-                haltingIfGone(node, plant.network(node, process.network(), loop)),
+                plant.network(node, process.network(), loop),
                 (to, topic, message) -> topic == Network.Topic.DIRECTORY && (isKeptFromNews(node) || isKeptFromNews(to))
                         ? null
                         : message);
@@ -337,39 +336,14 @@ final class Fleet {
     }
 
     /** A node that learns that it has been declared gone throws, which ends a real process. */
-    private Network haltingIfGone(int node, Network network) {
-        return new Network() {
-            @Override
-            public void send(int to, Topic topic, MessageLite message) {
-                network.send(to, topic, message);
-            }
-
-            @Override
-            public void hurry(int to) {
-                network.hurry(to);
-            }
-
-            @Override
-            public void onUnreachable(IntConsumer listener) {
-                network.onUnreachable(listener);
-            }
-
-            @Override
-            public void listen(Topic topic, Receiver receiver) {
-                network.listen(topic, (from, message) -> {
-                    try {
-                        receiver.receive(from, message);
-                    } catch (IllegalStateException e) {
-                        if (map(node).seats().get(node).getState() != Seat.State.GONE) {
-                            throw e;
-                        }
-                        story.tell("node " + node + " halts: " + e.getMessage());
-                        story.count("nodes that came back after they were gone", 1);
-                        retire(node);
-                    }
-                });
-            }
-        };
+    private void haltIfGone(int node, IllegalStateException halt) {
+        if (map(node).seats().get(node).getState() != Seat.State.GONE
+                || !String.valueOf(halt.getMessage()).contains("has been declared gone")) {
+            throw halt;
+        }
+        story.tell("node " + node + " halts: " + halt.getMessage());
+        story.count("nodes that came back after they were gone", 1);
+        retire(node);
     }
 
     private HttpClient client(SimulatedProcess process, Provider provider) {

@@ -3,6 +3,7 @@ package larkspur.testkit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Consumer;
 import larkspur.platform.Loop;
 
 /** One process's tasks, in the order in which they fell due. */
@@ -10,6 +11,9 @@ final class SimulatedLoop implements Loop {
     private final Simulation simulation;
     private final long originNanos;
     private final Queue<Runnable> due = new ArrayDeque<>();
+    private Consumer<IllegalStateException> onHalt = halt -> {
+        throw halt;
+    };
     private boolean paused;
     private boolean dead;
 
@@ -45,8 +49,14 @@ final class SimulatedLoop implements Loop {
             } catch (SimulatedDisk.PowerCut _) {
                 // The process died in the middle of its task.
                 kill();
+            } catch (IllegalStateException halt) {
+                onHalt.accept(halt);
             }
         }
+    }
+
+    void onHalt(Consumer<IllegalStateException> handler) {
+        onHalt = handler;
     }
 
     void pause() {

@@ -1,6 +1,7 @@
 package larkspur.testkit;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
@@ -29,6 +30,11 @@ public final class SimulatedProcess {
 
     public Loop loop() {
         return loop;
+    }
+
+    /** Hands over what a task throws to end its process. Without a handler that fails the simulation. */
+    public void onHalt(Consumer<IllegalStateException> handler) {
+        loop.onHalt(handler);
     }
 
     public Ticker ticker() {
