@@ -160,6 +160,32 @@ class IdentityTest {
     }
 
     @Test
+    void aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileAnotherFounderRuns() {
+        assertDrainedFounderReturnsWithout(List.of(2));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It knows only the founders, and the others can't tell it from another cluster's empty founder",
+            withExceptions = AssertionError.class)
+    void andWhileNoOtherFounderRuns() {
+        assertDrainedFounderReturnsWithout(List.of(1, 2));
+    }
+
+    private static void assertDrainedFounderReturnsWithout(List<Integer> down) {
+        Town town = DirectoryTest.movedHouse(new Town(1, 3));
+        town.run(15);
+        down.forEach(town.cluster::kill);
+        town.destroy(0);
+        town.run(5);
+        town.cluster.start(0);
+        town.leaversMustShowTheId = true;
+        town.run(60);
+        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
+        assertThat(town.directory(0).doubt()).isEmpty();
+    }
+
+    @Test
     void aNodeOnAnotherClustersDiskStopsAndItsLongerLogCountsForNothing() {
         Town other = new Town(2, 3);
         other.run(30);

@@ -57,8 +57,11 @@ final class Town {
     boolean idle;
     /** The directory's replicas don't hear each other meanwhile. */
     boolean directoryIsCut;
+    /** As in the real handshake, a caller hangs up on a node that has left, unless that shows the caller's cluster id. */
+    boolean leaversMustShowTheId;
 
     private final Set<List<Integer>> dialled = new HashSet<>();
+    private final Set<List<Integer>> shookHands = new HashSet<>();
     private final Founding founding;
     private final Map<Integer, Directory> directories = new TreeMap<>();
     private final Map<GroupId, Long> committed = new HashMap<>();
@@ -88,11 +91,24 @@ final class Town {
 
     private Machine tapped(Machine machine) {
         Network network = new Tap(
-                machine.network(),
+                withHandshake(machine.node(), machine.network()),
                 (to, _, message) -> !canReach(machine.node(), to)
                         ? null
                         : message instanceof Envelope envelope ? pass(machine.node(), to, envelope) : message);
         return machine.with(network, machine.disk());
+    }
+
+    private Network withHandshake(int from, Network network) {
+        return new Tap(network, (to, _, message) -> !leaversMustShowTheId || shakesHands(from, to) ? message : null);
+    }
+
+    private boolean shakesHands(int from, int to) {
+        if (!atlas(from).hasLeft(to)
+                || atlas(from).history().cluster().equals(atlas(to).history().cluster())) {
+            shookHands.add(List.of(from, to));
+            return true;
+        }
+        return shookHands.contains(List.of(to, from));
     }
 
     /** A founder's address is in the options. Any other node must be dialled where it is, unless it has dialled the sender. */
@@ -133,7 +149,7 @@ final class Town {
                         node,
                         profile(node).toBuilder().setPeer(peerOf(node)).build(),
                         process.loop(),
-                        process.network(),
+                        withHandshake(node, process.network()),
                         simulation.newRandom(),
                         cluster.disk(node),
                         () -> false,

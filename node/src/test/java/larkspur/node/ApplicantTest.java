@@ -12,12 +12,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.api.Keys;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
+import larkspur.node.v1.Application;
 import larkspur.node.v1.Welcome;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
@@ -34,6 +36,7 @@ class ApplicantTest {
     private static final long NEW_LIMIT = 200;
 
     private final List<HttpServer> servers = new ArrayList<>();
+    private final List<Application> applications = new CopyOnWriteArrayList<>();
 
     @TempDir
     Path folder;
@@ -92,6 +95,21 @@ class ApplicantTest {
         assertThat(applicant.withFoundersSettings(welcome, Trust.SYSTEM)).isEmpty();
     }
 
+    /** Otherwise another cluster at a founder's old address would take it for its own node of that number. */
+    @Test
+    void itNamesItsClusterWheneverItAsksForSettings() throws Exception {
+        HttpServer founder = server();
+        Welcome.Builder welcome =
+                welcome(founder, OLD_LIMIT).setMap(News.newBuilder().setCluster("shop"));
+        answer(founder, 0, welcome);
+        Applicant applicant = applicant(founder, "shop");
+        applicant.remember(welcome.build());
+
+        applicant.withFoundersSettings(applicant.enter(Trust.SYSTEM, Duration.ZERO), Trust.SYSTEM);
+
+        assertThat(applications).extracting(Application::getCluster).containsOnly("shop");
+    }
+
     private Applicant applicant(HttpServer member) {
         return applicant(member, ClusterId.NONE);
     }
@@ -109,11 +127,14 @@ class ApplicantTest {
         return server;
     }
 
-    private static void answer(HttpServer server, int refusals, Welcome.Builder welcome) {
+    private void answer(HttpServer server, int refusals, Welcome.Builder welcome) {
         byte[] sealed = Seal.ofWelcomes(SECRET).close(welcome.build().toByteArray());
         AtomicInteger asked = new AtomicInteger();
         server.createContext(Reception.PATH, exchange -> {
             try (exchange) {
+                applications.add(Application.parseFrom(Seal.ofApplications(SECRET)
+                        .open(exchange.getRequestBody().readAllBytes())
+                        .orElseThrow()));
                 if (asked.incrementAndGet() <= refusals) {
                     exchange.sendResponseHeaders(503, -1);
                 } else {
