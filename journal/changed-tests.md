@@ -224,3 +224,17 @@ counts for its own order, as a job whose answer is lost already did. A model tha
 
 A node that learns that it has been declared gone halts, and the simulation played that only if the news came in a message. In seed 2150804 the node was elected and learned it from its own commit, which ended the run. The simulation now
 plays the halt from any task, and only for that very error, where it took any `IllegalStateException` of a gone node.
+
+A model that wrote none of them read the changes from b2bd2cb to 9e041b51, and ran nothing. Seven let more through than before, or than their reason needs.
+
+| Change | Outcome |
+|---|---|
+| `FullDiskTest`'s assertions did not count the room to merge | The repair's now does. The joiner's then fails, which is [a bug](bug-joiner-ends-just-short.md) |
+| `Topic` let a poisoned customer's order lack its `order_replayed` | Closed. The count of its replays is still bounded only from below |
+| `FeedTest` allowed any number of jumps | At most one in the two scripts that the reader named |
+| `DirectoryTest` allowed any number of `log-id-` files | Exactly one |
+| A replay that got no decision explains a hold | Accepted: no answer tells whether it was made |
+| The outside check does not ask a run that a restore cut short for one order a key, or for orders as sent | Open, and as at b2bd2cb |
+| `ForgottenEndingTest.evenIfItWasBookedBeforeTheCopy` went with a fix that was undone | Its case of unread news has no test now |
+
+`LostDiskTest` has been read since, and tightened.

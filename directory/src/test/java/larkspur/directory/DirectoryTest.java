@@ -35,7 +35,10 @@ class DirectoryTest {
         Town town = movedHouse(new Town(1, 3));
         town.run(15);
         for (int node = 0; node < 3; node++) {
-            assertThat(town.cluster.disk(node).list("stores")).allMatch(name -> name.startsWith("log-id-"));
+            assertThat(town.cluster.disk(node).list("stores"))
+                    .singleElement()
+                    .asString()
+                    .startsWith("log-id-");
             town.destroy(node);
         }
         List.of(3, 4, 5).forEach(town.cluster::losePower);

@@ -305,6 +305,7 @@ class FeedTest {
             shop.awaitNodes();
 
             assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(topic.jumps()).isLessThanOrEqualTo(1);
             assertThat(topic.eventsOf(order))
                     .extracting(FeedEvent::getKind)
                     .contains(FeedEvent.Kind.ORDER_STUCK, FeedEvent.Kind.PAYMENT_AUTHORIZED);
@@ -344,6 +345,7 @@ class FeedTest {
             shop.awaitNodes();
             drain(shop);
 
+            assertThat(topic.jumps()).isLessThanOrEqualTo(1);
             assertThat(topic.eventsOf(order))
                     .extracting(FeedEvent::getKind)
                     .contains(FeedEvent.Kind.ORDER_STUCK, FeedEvent.Kind.PAYMENT_AUTHORIZED);

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import larkspur.directory.Berths;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -24,6 +27,7 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog of large orders on disks that have less room than finishing it writes, with the real engine's files and merges. */
 class FullDiskTest {
@@ -36,7 +40,10 @@ class FullDiskTest {
     /** As a small disk has them: a short log, and all the usual memory. */
     private static final Limits LIMITS = new Limits(512 << 10, 8, 128 << 20, Duration.ofSeconds(60), 64 << 10, 8 << 20);
 
-    private static final Plant REAL_ENGINE = new Plant() {
+    /** Of each node's latest process. */
+    private final Map<Integer, Merges> mergesByNode = new HashMap<>();
+
+    private final Plant realEngine = new Plant() {
         @Override
         public Machine machine(Machine machine) {
             Executor thread = machine.threads().apply("merges");
@@ -45,21 +52,26 @@ class FullDiskTest {
             LongPredicate shortWith =
                     bytes -> machine.disk().spareBytes("stores") - merges.get().reservedBytes() - bytes < SHORT_BYTES;
             merges.set(new Merges(thread, thread, shortWith));
+            mergesByNode.put(machine.node(), merges.get());
             return machine.with(new SortedEngine(machine.disk(), merges.get()));
         }
     };
 
-    private static void withBacklog(Consumer<Shop> script) {
+    private void withBacklog(Consumer<Shop> script) {
         withBacklog(NODES.size(), _ -> {}, script);
     }
 
-    private static void withBacklog(int nodes, Consumer<Exchange.Builder> change, Consumer<Shop> script) {
-        Shop.run(plan(nodes, Duration.ofMinutes(15)), REAL_ENGINE, shop -> {
+    private void withBacklog(int nodes, Consumer<Exchange.Builder> change, Consumer<Shop> script) {
+        Shop.run(plan(nodes, Duration.ofMinutes(15)), realEngine, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
             placeBacklog(shop, change);
             script.accept(shop);
             awaitSettled(shop);
         });
+    }
+
+    private long freeBytes(Shop shop, int node) {
+        return disk(shop, node).spareBytes("stores") - mergesByNode.get(node).reservedBytes();
     }
 
     private static Plan plan(int nodes, Duration retryBudget) {
@@ -148,7 +160,7 @@ class FullDiskTest {
     /** An order that gets stuck at the warehouse keeps its room. The backlog gathers behind 429s, which spend no budget. */
     @Test
     void alsoIfTheWarehouseIsDownForManyRetryBudgets() {
-        Shop.run(plan(NODES.size(), Duration.ofSeconds(2)), REAL_ENGINE, shop -> {
+        Shop.run(plan(NODES.size(), Duration.ofSeconds(2)), realEngine, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
             placeBacklog(shop, _ -> {});
             NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 4));
@@ -179,12 +191,24 @@ class FullDiskTest {
 
     @Test
     void aJoinerTakesNoStoreThatWouldLeaveItShort() {
+        joinOnASmallDisk(shop -> disk(shop, JOINER).spareBytes("stores"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A joiner can end about 1 MB short of the room to merge",
+            withExceptions = AssertionError.class)
+    void norOneThatLeavesItShortOfTheRoomToMerge() {
+        joinOnASmallDisk(shop -> freeBytes(shop, JOINER));
+    }
+
+    private void joinOnASmallDisk(ToLongFunction<Shop> roomBytes) {
         withBacklog(shop -> {
             Fleet fleet = shop.world.fleet;
             disk(shop, JOINER).setCapacity(32 * MIB);
             shop.world.caretaker.addLike(fleet.profile(0));
             shop.idle(60);
-            assertThat(disk(shop, JOINER).spareBytes("stores")).isGreaterThan(SHORT_BYTES);
+            assertThat(roomBytes.applyAsLong(shop)).isGreaterThan(SHORT_BYTES);
             assertThat(disk(shop, JOINER).usedBytes()).isGreaterThan(4 * MIB);
             disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
             shop.heal();
@@ -221,7 +245,7 @@ class FullDiskTest {
             }
             fleet.cluster().kill(lost);
             shop.idle(180);
-            assertThat(NODES).allMatch(node -> disk(shop, node).spareBytes("stores") > SHORT_BYTES);
+            assertThat(NODES).allMatch(node -> freeBytes(shop, node) > SHORT_BYTES);
 
             switch (remedy) {
                 case "a node joins" -> shop.world.caretaker.addLike(fleet.profile(0));

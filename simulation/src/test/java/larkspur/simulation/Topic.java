@@ -129,6 +129,8 @@ final class Topic implements Plant {
             boolean captureMayHaveParked = story.contains("payment_capture_failed")
                     || (story.contains("order_confirmed") && order.getCustomer().equals(Fleet.POISONED_CUSTOMER));
             if (!story.matches("order_placed" + ending(order))
+                    || (captureMayHaveParked
+                            && story.matches(".*order_stuck (payment_authorized|stock_reserved|order_confirmed).*"))
                     || (captureMayHaveParked ? replays > order.getReplays() : replays != order.getReplays())
                     || events.getFirst().getTotal() != order.getTotal()
                     || events.getLast().getVersion() > order.getVersion()) {
