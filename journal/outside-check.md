@@ -328,3 +328,16 @@ batches. They made 419,893 orders, through 81 node faults and moves. **Every row
 
 **The rolling restart missed its 250 ms again**, which no row judges. Computed from the record of `elastic`, its p99 was 1.17 s. Of 5,172 accepts, 601 took 250 ms or more, and the slowest 1.85 s.
 Without the orders that were sent to a restarted node in about its first 2 s, 70 slow ones remain, and the p99 is 0.46 s. The other promises that the run before left unjudged are unjudged here too.
+
+## The runs of release 0.3.0
+
+All on one machine with 32 cores. No run lost an order or charged one twice.
+
+| Commit | Load | Scenarios | What broke |
+|---|---|---|---|
+| Just before b2bd2cb | Overloaded | All 16 | 1,618 look-ups in `partitions` and 744 in `elastic`, against 600. An accept p99 of 1.94 s in the rolling restart. Five slow accepts on spared shards in `lending`. One wait that ended 1.8 s late in `crashes` |
+| b2bd2cb | About 10 | Those four | 1,868 look-ups in `partitions`, 2.13 s in the rolling restart, and twelve slow accepts in `lending`. So load was not the cause: see [the second cold start](bug-second-cold-start.md) and [the read that waited](bug-read-waits-for-a-provider-that-is-down.md) |
+| Between those and the next | About 60 to 90 | Single ones, by those who fixed them | D13 in `elastic`, at 896, 535 and 272 ms, the last in a join. D9 twice in `partitions`, D10 in `providers` and D11 in `archive`. None was traced |
+| 9e041b51 | 13 to 25 | All 16, seed 1 | Nothing |
+
+The look-ups have little margin: 500 and 571 in two runs of `partitions`.
