@@ -1,9 +1,15 @@
-# Pending orders stand still on a short disk (open)
+# Pending orders stood still on a short disk
 
-**Found by** an independent model tester of the clients' record, on real processes. Commit d5dd352f, which counts stuck orders against a short disk's allowance, caused it. That stays, since without it the disk filled and a replay did not help.
+**Found by** an independent model tester of the clients' record, on real processes. Commit d5dd352f, which counts stuck orders against a short disk's allowance, caused it.
 
 **How it showed.** A warehouse with no health check was down for longer than the retry budget. 120 s after its return 704 pending orders had not moved. Replaying or cancelling the stuck orders freed them.
 
-**Cause**, by the tester's reading, in `Dispatcher`: the stuck orders keep the allowance, and none is let through while the circuit is down, which only a call or a health check ends.
+**Cause.** The stuck orders keep the allowance, and none was let through while the circuit was down, which only a call or a health check ends.
 
-**Not fixed**, and there is no test yet, for lack of time.
+**Fix.** When the later steps have had nothing to try for 30 s, one order goes through in an outage too (`LaterSteps`). It probes for as long as its budget lasts.
+
+**Test.** `FullDiskTest.andHasNoHealthCheckToShowThatItIsBack`, in which 299 orders stood still before. In the tester's script all pending orders settled within 30 s of the return.
+
+**Cost.** In a long outage on a short disk, each shard sends one more order to get stuck at the warehouse for each retry budget and 30 s.
+
+**The same elsewhere.** Stuck orders count toward the backlog limit while their provider is down. By the code, a shard that they fill stays shut at a provider with no health check until one is replayed. They need that replay anyway, and no accepted order waits.

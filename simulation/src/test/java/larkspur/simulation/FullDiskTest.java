@@ -17,6 +17,7 @@ import java.util.function.ToLongFunction;
 import larkspur.directory.Berths;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
+import larkspur.platform.Loop;
 import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
@@ -24,6 +25,8 @@ import larkspur.simulators.Provider;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
 import larkspur.testkit.SimulatedDisk;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,7 +46,20 @@ class FullDiskTest {
     /** Of each node's latest process. */
     private final Map<Integer, Merges> mergesByNode = new HashMap<>();
 
+    private boolean healthChecks = true;
+
     private final Plant realEngine = new Plant() {
+        @Override
+        public HttpClient providerClient(HttpClient client, Loop loop) {
+            return (request, timeout, callback) -> {
+                if (healthChecks || request.method().equals("POST")) {
+                    client.send(request, timeout, callback);
+                } else {
+                    loop.execute(() -> callback.accept(HttpResponse.of(404, "text/plain", new byte[0])));
+                }
+            };
+        }
+
         @Override
         public Machine machine(Machine machine) {
             Executor thread = machine.threads().apply("merges");
@@ -160,6 +176,19 @@ class FullDiskTest {
     /** An order that gets stuck at the warehouse keeps its room. The backlog gathers behind 429s, which spend no budget. */
     @Test
     void alsoIfTheWarehouseIsDownForManyRetryBudgets() {
+        afterALongOutage(shop -> shop.idle(30));
+    }
+
+    @Test
+    void andHasNoHealthCheckToShowThatItIsBack() {
+        healthChecks = false;
+        afterALongOutage(shop -> {
+            shop.idle(90);
+            assertThat(shop.backlog("moving")).isZero();
+        });
+    }
+
+    private void afterALongOutage(Consumer<Shop> beforeTheReplay) {
         Shop.run(plan(NODES.size(), Duration.ofSeconds(2)), realEngine, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
             placeBacklog(shop, _ -> {});
@@ -169,7 +198,7 @@ class FullDiskTest {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':null}");
             shop.idle(120);
             shop.heal();
-            shop.idle(30);
+            beforeTheReplay.accept(shop);
             shop.post("/v1/replays", "{}");
             shop.idle(30);
             awaitSettled(shop);

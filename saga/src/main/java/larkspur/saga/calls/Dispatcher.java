@@ -168,9 +168,13 @@ public final class Dispatcher {
         return forward.anyDue();
     }
 
-    /** Whether only a new call can show if its forward operation works. In an outage the health check does that. */
+    /** Whether only a new call can show if its forward operation works. */
     boolean hasNothingToTry() {
-        return forwardBytesInFlight == 0 && arrivals.isEmpty() && forward.isEmpty() && !forward.circuit.isDown();
+        return forwardBytesInFlight == 0 && arrivals.isEmpty() && forward.isEmpty();
+    }
+
+    boolean isDown() {
+        return forward.circuit.isDown();
     }
 
     /** Has the service park the task's call, which keeps its room. Returns what the rule threw, or null. */
