@@ -17,7 +17,8 @@ STUCK = {"version": 4, "status": "stuck", "attempt": 5, "hold": "none", "reason"
 
 
 def intent(number: int) -> Intent:
-    body = {"lines": [{"sku": "TEAPOT", "quantity": 1, "unit_price": 5}], "currency": "USD", "payment_token": "tok"}
+    body = {"lines": [{"sku": "TEAPOT", "quantity": 1, "unit_price": 5}], "currency": "USD"}
+    body["payment_token"] = f"tok_{number}"
     return Intent(number, "ada", f"key-{number}", body | {"ship_to": ADDRESS | {"line1": f"{number} High Street"}})
 
 

@@ -8,9 +8,9 @@ import unittest
 from outside.judge import examine_the_forgotten
 from outside.judge.restores import without_the_forgotten
 from outside.judge.verdicts import Verdicts
-from outside.record import Fault, Record, Restore, Stock
+from outside.record import Call, Entry, Fault, Intent, Record, Restore, Stock, digest
 
-from .story import CONFIRMED, STUCK, call, entry, honest_record, read, view
+from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
 from .test_judge import judge
 
 UNCHECKED = STUCK | {"version": 10, "hold": "unknown", "charge": "unknown"}
@@ -24,6 +24,49 @@ def restored_record() -> Record:
     record.calls += [read(47, "slow", replays=1, **CONFIRMED), read(52, "slow", **UNCHECKED)]
     next(each for each in record.calls if each.kind == "audit").views[0] = view("slow", **RETRACED)
     return record
+
+
+def late(operation: str, at: float, order: str = "late", **changes: object) -> Entry:
+    """A call for the fourth body, which the honest record refuses."""
+    contents = entry("good", operation, at).contents | {name: intent(3).body[name] for name in OWN_FIELDS}
+    return entry(order, operation, at, contents=contents)._replace(**changes)
+
+
+def before_the_restore(*facts: Call | Entry | Intent) -> Verdicts:
+    record, verdicts = restored_record(), Verdicts()
+    for fact in facts:
+        {Call: record.calls, Entry: record.ledger, Intent: record.intents}[type(fact)].append(fact)
+    examine_the_forgotten(record, verdicts)
+    return verdicts
+
+
+OWN_FIELDS = ("payment_token", "ship_to")
+LATE = view("good", id="late", intent=3, digest=digest(intent(3).body))
+ACCEPTED = call("place", 45, LATE, intent=3)
+UNANSWERED = call("place", 45, intent=3, status=0)
+RIVAL = intent(4)._replace(key=intent(3).key)
+REUSED = call("place", 47, intent=4, status=422, code="key_reused")
+OLDER = view("slow", replays=1, **CONFIRMED), view("bad", **REJECTED), view("good", **CONFIRMED)
+FORGOTTEN_WRONGS: list[tuple[str, str, list[Call | Entry | Intent]]] = [
+    ("P2", "404 for an order", [ACCEPTED, call("read", 46, order="late", status=404, code="not_found")]),
+    ("P3", "authorize twice", [ACCEPTED, late("authorize", 46), late("authorize", 47)]),
+    ("P3", "capture twice", [ACCEPTED, late("capture", 46), late("capture", 47)]),
+    ("P5", "book twice", [UNANSWERED, late("book", 46), late("book", 47)]),
+    ("P7", "a listing lacks", [ACCEPTED, call("list", 48, *OLDER, walk=1)]),
+    ("P7", "a listing lacks", [ACCEPTED, call("list", 48, OLDER[0], walk=1, more=True)]),
+    ("P7", "repeated or unsorted", [ACCEPTED, call("list", 48, *OLDER, LATE, walk=1)]),
+    ("P7", "shown another order", [ACCEPTED, call("foreign", 46, LATE, order="late", customer="eve")]),
+    ("P9", "refused although", [ACCEPTED, call("place", 46, intent=3, status=503, code="backlog_full")]),
+    ("P13", "nobody asked to cancel", [call("place", 45, LATE._replace(status="cancelled"), intent=3)]),
+    ("P17", "two orders under one key", [ACCEPTED, call("place", 46, LATE._replace(id="twin"), intent=3)]),
+    ("P17", "two orders under one key", [ACCEPTED, late("authorize", 46, "twin")]),
+    ("P17", "key_reused, but no other body", [RIVAL, REUSED]),
+    ("P18", "never sent, or refused every time", [late("authorize", 46)]),
+    ("P19", "shown with other content", [call("place", 45, LATE._replace(total=6), intent=3)]),
+    ("P19", "a call differs", [UNANSWERED, late("authorize", 46, contents=late("book", 0).contents | {"amount": 6})]),
+    ("D5", "an answer that this request should not get", [call("place", 45, intent=3, status=500)]),
+    ("D16", "reserve on an expired hold", [ACCEPTED, late("authorize", 46, expires=47), late("reserve", 48)]),
+]
 
 
 def broken(record: Record) -> set[str]:
@@ -43,11 +86,28 @@ class RestoreTest(unittest.TestCase):
 
     def test_a_forgotten_answer_had_to_be_true(self) -> None:
         for charge, expected in (("charged", set()), ("uncharged", {"P6", "P15"})):
-            record, verdicts = restored_record(), Verdicts()
-            record.calls.append(read(48, "slow", replays=1, **CONFIRMED | {"version": 10, "charge": charge}))
-            record.ledger.append(entry("unanswered", "authorize", 46))
-            examine_the_forgotten(record, verdicts)
-            self.assertEqual(expected, set(verdicts.broken))
+            answer = read(48, "slow", replays=1, **CONFIRMED | {"version": 10, "charge": charge})
+            self.assertEqual(expected, set(before_the_restore(answer, UNANSWERED, late("authorize", 46)).broken))
+
+    def test_an_order_that_nobody_was_shown_explains_a_reused_key(self) -> None:
+        for trace in ([], [late("authorize", 46)], [late("lookup", 46, executed=False, contents={})]):
+            self.assertEqual({}, before_the_restore(UNANSWERED, RIVAL, REUSED, *trace).broken)
+
+    def test_each_wrong_record_of_a_forgotten_time_is_caught(self) -> None:
+        for promise, heading, facts in FORGOTTEN_WRONGS:
+            with self.subTest(promise=promise, heading=heading):
+                stories = before_the_restore(*facts).stories[promise]
+                self.assertTrue(any(story.startswith(heading) for story in stories), stories)
+
+    def test_a_forgotten_replay_explains_only_a_hold_of_the_forgotten_time(self) -> None:
+        for at, caught in ((41.5, False), (56, True)):
+            record = restored_record()
+            record.ledger = [line for line in record.ledger if line.order != "slow"]
+            for start in (10.5, at, 60):
+                hold = entry("slow", "authorize", start)
+                record.ledger += [hold, entry("slow", "void", start + 0.2, undone=[hold.seq])]
+            stories = judge(without_the_forgotten(record)).stories["P3"]
+            self.assertEqual(caught, any(story.startswith("authorize twice") for story in stories))
 
     def test_an_order_accepted_after_the_copy_may_be_lost_with_its_goods(self) -> None:
         record = restored_record()

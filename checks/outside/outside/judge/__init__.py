@@ -11,9 +11,21 @@ from .verdicts import Verdicts
 
 CHECKS = (*answers.CHECKS, *effects.CHECKS, *feed.CHECKS, *holds.CHECKS, *outages.CHECKS, *service.CHECKS)
 NEEDING_NO_AUDIT = (
+    answers.no_read_denies_an_order,
     answers.status_moves_forward,
+    answers.lists_lack_no_known_order,
+    answers.only_the_owner_sees,
+    answers.one_key_makes_one_order,
+    answers.orders_are_as_sent,
+    answers.operators_are_obeyed,
+    answers.letters_are_needed,
+    answers.waits_end_in_time,
+    answers.answers_are_documented,
+    answers.unavailable_has_a_cause,
+    effects.nothing_happens_twice,
     effects.status_is_honest,
     effects.calls_are_as_ordered,
+    holds.nothing_is_done_on_an_expired_hold,
 )
 CONCLUSIONS = (*effects.CONCLUSIONS, *outages.CONCLUSIONS, *service.CONCLUSIONS)
 
@@ -30,6 +42,7 @@ def examine(evidence: Evidence) -> Verdicts:
 def examine_the_forgotten(record: Record, verdicts: Verdicts) -> None:
     """What was said between a copy and its restore had to be true at the time."""
     for evidence in map(Evidence, cut_short(record)):
+        evidence.trace_the_unseen()
         for check in NEEDING_NO_AUDIT:
             check(evidence, verdicts)
 

@@ -2,6 +2,8 @@
 
 import math
 from bisect import bisect_left
+from collections.abc import Iterable
+from itertools import pairwise
 
 from ..record import FINAL, Call, View, digest, total
 from .evidence import Evidence, Order, Sighting, group
@@ -21,6 +23,7 @@ DOCUMENTED = {
     "cancel": {(202, None), (409, "not_stuck"), (409, "turned_down"), (409, "booked")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
+LACKING = "a listing lacks an order that was shown before it began"
 
 
 def nothing_is_lost(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -33,6 +36,9 @@ def nothing_is_lost(evidence: Evidence, verdicts: Verdicts) -> None:
             verdicts.expect("P14", settled, "not final at the end", order.audited, *order.entries)
         if any(fault.start - 1 < order.accepted < fault.end for fault in evidence.node_faults):
             verdicts.expect("P1", settled, "accepted around a node fault, then lost or left open", order.sightings[-1])
+
+
+def no_read_denies_an_order(evidence: Evidence, verdicts: Verdicts) -> None:
     for call in evidence.record.calls:
         if call.order and call.kind != "foreign" and call.status in (200, 202, 404):
             verdicts.expect("P2", call.status != 404, "404 for an order that had been shown", call)
@@ -91,9 +97,30 @@ def lists_are_whole(evidence: Evidence, verdicts: Verdicts) -> None:
         for order in map(evidence.orders.__getitem__, ids):
             verdicts.expect("P7", order.sent < earliest_known, "listed below an older order", order.audited)
             earliest_known = min(earliest_known, order.known)
-    answered = (call for call in evidence.calls["list"] if call.status == 200)
-    for pages in group(answered, lambda call: call.walk).values():
+    for pages in _walks(evidence):
         _check_walk(evidence, verdicts, pages, audits.get(pages[0].customer, []))
+
+
+def lists_lack_no_known_order(evidence: Evidence, verdicts: Verdicts) -> None:
+    """With no audit to give the sequence, a listing must have each order that is surely newer than its last."""
+    seen = (order for order in evidence.orders.values() if order.sightings)
+    by_customer = group(seen, lambda order: order.sightings[0].view.customer)
+    for pages in _walks(evidence):
+        listed = [evidence.orders[view.id] for page in pages for view in page.views]
+        shown = {order.id for order in listed}
+        since = listed[-1].known if pages[-1].more and listed else -math.inf
+        due = (order for order in by_customer[pages[0].customer] if since < order.sent and order.known < pages[0].start)
+        missing = [order.sightings[0] for order in due if order.id not in shown]
+        verdicts.expect("P7", not missing, LACKING, *missing[:2], *pages)
+        in_order = len(shown) == len(listed) and all(older.sent < newer.known for newer, older in pairwise(listed))
+        verdicts.expect("P7", in_order, "repeated or unsorted", *pages)
+
+
+def _walks(evidence: Evidence) -> Iterable[list[Call]]:
+    return group((call for call in evidence.calls["list"] if call.status == 200), lambda call: call.walk).values()
+
+
+def only_the_owner_sees(evidence: Evidence, verdicts: Verdicts) -> None:
     for call in evidence.record.calls:
         if call.kind == "forbidden":
             verdicts.expect("P7", not call.views, "shown to the holder of another customer's token", call)
@@ -108,7 +135,7 @@ def _check_walk(evidence: Evidence, verdicts: Verdicts, pages: list[Call], audit
     covered = audit[: audit.index(listed[-1]) + 1] if pages[-1].more and listed and listed[-1] in audit else audit
     unlisted = (evidence.orders[order] for order in covered if order not in shown)
     missing = [order.sightings[0] for order in unlisted if order.known < pages[0].start]
-    verdicts.expect("P7", not missing, "a listing lacks an order that was shown before it began", *missing[:2], *pages)
+    verdicts.expect("P7", not missing, LACKING, *missing[:2], *pages)
     verdicts.expect("P7", listed == [order for order in covered if order in shown], "repeated or unsorted", *pages)
 
 
@@ -116,7 +143,9 @@ def one_key_makes_one_order(evidence: Evidence, verdicts: Verdicts) -> None:
     real = [order for order in evidence.orders.values() if order.intent]
     by_key = group(real, lambda order: (order.intent.customer, order.intent.key))
     for orders in by_key.values():
-        verdicts.expect("P17", len(orders) == 1, "two orders under one key", *(order.sightings[0] for order in orders))
+        traces = ((order.sightings or order.entries)[0] for order in orders)
+        verdicts.expect("P17", len(orders) == 1, "two orders under one key", *traces)
+    bodies = group(evidence.record.intents, lambda intent: (intent.customer, intent.key))
     for number, calls in evidence.placings.items():
         intent = evidence.intents[number]
         orders = by_key.get((intent.customer, intent.key), [])
@@ -127,6 +156,11 @@ def one_key_makes_one_order(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P17", call.views[0].intent == number, "given the order of another body", intent, call)
             elif call.code == "key_reused":
                 other = any(order.intent != intent and order.sent < call.end for order in orders)
+                if not (orders or evidence.calls["audit"]):
+                    # The other body's order may be one that neither a client nor a provider has heard of yet.
+                    rivals = (rival.number for rival in bodies[intent.customer, intent.key] if rival != intent)
+                    tries = (each for rival in rivals for each in evidence.placings.get(rival, []))
+                    other = any(each.start < call.end and (each.status, each.code) in UNDECIDED for each in tries)
                 verdicts.expect("P17", other, "key_reused, but no other body has the key", intent, call)
             elif call.code in REFUSALS:
                 known = any(order.known < call.start for order in orders)
@@ -135,10 +169,12 @@ def one_key_makes_one_order(evidence: Evidence, verdicts: Verdicts) -> None:
 
 def orders_are_as_sent(evidence: Evidence, verdicts: Verdicts) -> None:
     for order in evidence.orders.values():
+        if not (order.sightings or evidence.calls["audit"] or any(order.effects.values())):
+            continue  # a look-up or a void names no card, so with no audit nothing leads back to its request
         calls = evidence.placings.get(order.intent.number, []) if order.intent else []
         possible = any(call.status == 202 or (call.status, call.code) in UNDECIDED for call in calls)
         verdicts.expect("P18", possible, "never sent, or refused every time", order.id, *calls)
-        if order.intent:
+        if order.intent and order.sightings:
             body, first = order.intent.body, order.sightings[0].view
             sent = order.intent.customer, digest(body), total(body), first.accepted_at
             shown = {(view.customer, view.digest, view.total, view.accepted_at) for *_, view in order.sightings}
@@ -151,15 +187,16 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
             continue
         order = evidence.orders[call.order]
         if call.kind == "cancel":
-            done = order.audited and order.audited.status == "cancelled"
-            verdicts.expect("P13", done, "an acknowledged cancellation did not hold", call, order.audited)
+            done = order.latest().status == "cancelled"
+            verdicts.expect("P13", done, "an acknowledged cancellation did not hold", call, order.latest())
         else:
             stuck = [seen for seen in order.sightings if seen.end < call.start and seen.view.status == "stuck"]
             moved = not stuck or call.views[0].status != "stuck" or call.views[0].replays > stuck[-1].view.replays
             verdicts.expect("P13", moved, "an acknowledged replay did nothing", *stuck[-1:], call)
     for order in evidence.orders.values():
-        if order.audited and (order.audited.replays or order.audited.status in ("stuck", "cancelled")):
-            verdicts.expect("P13", order.audited.status != "stuck", "stuck at the end", order.audited)
+        if (end := order.latest()) and (end.replays or end.status in ("stuck", "cancelled")):
+            if order.audited:
+                verdicts.expect("P13", end.status != "stuck", "stuck at the end", end)
             asked = evidence.replays_asked(order)
             for seen in order.sightings:
                 if seen.view.replays > 1:
@@ -221,8 +258,10 @@ def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
 
 CHECKS = (
     nothing_is_lost,
+    no_read_denies_an_order,
     status_moves_forward,
     lists_are_whole,
+    only_the_owner_sees,
     one_key_makes_one_order,
     orders_are_as_sent,
     operators_are_obeyed,

@@ -6,7 +6,7 @@ from itertools import pairwise
 from typing import Any
 
 from ..record import FINAL, Entry, Intent, Record, total
-from .evidence import UNDO, Evidence, Order, Sighting, group
+from .evidence import UNDO, Effect, Evidence, Order, Sighting, group
 from .restores import forgotten
 from .verdicts import Verdicts
 
@@ -21,8 +21,7 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             effects = order.effects[operation]
             if not effects:
                 continue
-            replays = order.audited.replays if order.audited else 0
-            replays += len(evidence.forgotten_requests("replay", order))
+            replays = _replays(evidence, order, effects[1:])
             apart = all(max(a.until, evidence.asked("replay", order)) < b.entry.at for a, b in pairwise(effects))
             verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
@@ -36,6 +35,14 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             entries.sort(key=lambda entry: entry.received)
             harmless = all(_may_repeat(evidence, *pair) for pair in pairwise(entries))
             verdicts.expect("D4", harmless, "a key was sent again after a call that was not refused", *entries)
+
+
+def _replays(evidence: Evidence, order: Order, further: list[Effect]) -> int:
+    """A restore takes back the count of replays. Each forgotten one explains one effect, of the forgotten time."""
+    if not order.audited:
+        return sum((call.status or 202) in (202, 503) for call in evidence.replays_asked(order))
+    unexplained = sum(forgotten(evidence.record.restores, entry.received, entry.received) for entry, _ in further)
+    return order.audited.replays + min(unexplained, len(evidence.forgotten_requests("replay", order)))
 
 
 def _may_repeat(evidence: Evidence, first: Entry, second: Entry) -> bool:

@@ -55,6 +55,9 @@ class Order:
         """When a provider first gave one of these results."""
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
 
+    def latest(self) -> View | None:
+        return self.audited or max((seen.view for seen in self.sightings), key=lambda view: view.version, default=None)
+
     def live(self, operation: str) -> list[Effect]:
         return [effect for effect in self.effects[operation] if effect.until == math.inf]
 
@@ -79,6 +82,14 @@ class Evidence:
             self._order(entry.order).entries.append(entry)
         for order in self.orders.values():
             order.effects = {operation: _effects(order.entries, operation) for operation in (*UNDO, "capture")}
+
+    def trace_the_unseen(self) -> None:
+        """With no audit, an order whose 202 was lost is known only by its calls. Each body has its own card."""
+        by_card = {(intent.customer, intent.body["payment_token"]): intent for intent in self.record.intents}
+        for order in self.orders.values():
+            cards = ((entry.contents.get("customer"), entry.contents.get("payment_token")) for entry in order.entries)
+            if not order.sightings and (intent := next(filter(None, map(by_card.get, cards)), None)):
+                order.intent, order.sent = intent, self._first_sent(intent.number)
 
     def shard_of(self, customer: str) -> int:
         return self.record.setup.shard_of(customer) if self.record.shard is None else self.record.shard
@@ -107,6 +118,9 @@ class Evidence:
         calls = self._requests.get((verb, order.id), [])
         return [call for call in calls if forgotten(self.record.restores, call.start, call.end)]
 
+    def _first_sent(self, intent: int) -> float:
+        return min((placing.start for placing in self.placings.get(intent, [])), default=math.inf)
+
     def _order(self, order: str) -> Order:
         return self.orders.get(order) or self.orders.setdefault(order, Order(order))
 
@@ -114,7 +128,7 @@ class Evidence:
         order = self._order(view.id)
         if not order.sightings:
             order.known, order.intent = call.end, self.intents.get(view.intent)
-            order.sent = min((placing.start for placing in self.placings.get(view.intent, [])), default=math.inf)
+            order.sent = self._first_sent(view.intent)
         order.sightings.append(Sighting(call.start, call.end, call.kind, call.node, view))
         if call.kind == "place":
             order.accepted = min(order.accepted, call.end)

@@ -53,7 +53,9 @@ def cut_short(record: Record) -> Iterator[Record]:
         until = restore.restored_at
         calls = [call if call.end < until else _unanswered(call) for call in record.calls if call.start < until]
         ledger = [entry for entry in record.ledger if entry.received < until]
-        yield without_the_forgotten(replace(record, calls=calls, ledger=ledger, restores=record.restores[:count]))
+        letters = [letter for letter in record.letters if letter.end < until]
+        cut = replace(record, calls=calls, ledger=ledger, letters=letters, restores=record.restores[:count])
+        yield without_the_forgotten(cut)
 
 
 def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
