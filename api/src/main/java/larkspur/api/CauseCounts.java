@@ -22,10 +22,7 @@ record CauseCounts(List<Cause> causes, List<Previewed> byShard) {
         BiConsumer<Integer, Reply> add = (shard, reply) -> {
             List<Cause> parts = reply.getCauses().getCausesList();
             parts.forEach(part -> sums.merge(part.toBuilder().clearCount().build(), part.getCount(), Long::sum));
-            byShard[shard] = Previewed.newBuilder()
-                    .setMatched(total(parts))
-                    .setLastNumber(reply.getCauses().getLastNumber())
-                    .build();
+            byShard[shard] = partOf(reply);
         };
         shards.askAll(Request.newBuilder().setCountDeadLetters(filter), add, heard -> {
             if (heard.complete()) {
@@ -38,6 +35,13 @@ record CauseCounts(List<Cause> causes, List<Previewed> byShard) {
                 call.fail(heard.incomplete("their dead letters can't be counted"));
             }
         });
+    }
+
+    static Previewed partOf(Reply reply) {
+        return Previewed.newBuilder()
+                .setMatched(total(reply.getCauses().getCausesList()))
+                .setLastNumber(reply.getCauses().getLastNumber())
+                .build();
     }
 
     long total() {

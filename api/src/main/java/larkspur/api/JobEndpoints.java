@@ -1,12 +1,16 @@
 package larkspur.api;
 
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Job;
+import larkspur.intake.v1.Previewed;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
@@ -145,6 +149,10 @@ final class JobEndpoints {
 
     /** @param startedAt when an earlier try started the job in some shards, or 0 */
     private void startEverywhere(Call call, StartJob spec, Optional<Preview> preview, long startedAt) {
+        if (preview.isEmpty() && startedAt == 0) {
+            countAndStart(call, spec);
+            return;
+        }
         WholeJob.gather(
                 shards,
                 shard -> {
@@ -154,6 +162,27 @@ final class JobEndpoints {
                     return start.build();
                 },
                 (found, heard) -> answerStart(call, spec, found, heard));
+    }
+
+    /**
+     * A start can reach a shard long after the others have begun, and must take no letter that was parked meanwhile. So the job
+     * makes a preview of its own. A shard that misses that gets no part.
+     */
+    private void countAndStart(Call call, StartJob spec) {
+        Map<Integer, Previewed> counts = new HashMap<>();
+        IntFunction<Request> start = shard -> counts.containsKey(shard)
+                ? Request.newBuilder()
+                        .setStartJob(spec)
+                        .setPreviewed(counts.get(shard))
+                        .build()
+                : Request.newBuilder().setReadJobs(spec.getId()).build();
+        shards.askAll(
+                Request.newBuilder().setCountDeadLetters(spec.getFilter()),
+                (shard, reply) -> counts.put(shard, CauseCounts.partOf(reply)),
+                counted -> WholeJob.gather(
+                        shards,
+                        start,
+                        (found, heard) -> answerStart(call, spec, found, counted.complete() ? heard : counted)));
     }
 
     private void answerStart(Call call, StartJob spec, List<WholeJob> found, Shards.Heard heard) {

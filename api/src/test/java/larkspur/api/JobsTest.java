@@ -133,6 +133,32 @@ class JobsTest {
     }
 
     @Test
+    void aStartThatArrivesLateCanTakeOnlyWhatWasParkedBeforeAnyShardBegan() {
+        rig.cluster.reply((shard, request) -> request.hasCountDeadLetters() ? causesOf(shard) : answer(shard, request));
+
+        assertThat(rig.post("/v1/cancellations", OPERATOR, PAYMENT).status()).isEqualTo(202);
+        assertThat(rig.cluster.asked)
+                .map(asked -> asked.request().hasStartJob()
+                        ? "up to " + asked.request().getPreviewed().getLastNumber()
+                        : "count")
+                .containsExactly("count", "count", "count", "up to 100", "up to 101", "up to 102");
+    }
+
+    @Test
+    void aShardThatMissedTheCountGetsNoPartOfTheJob() {
+        rig.cluster.down.add(1);
+        rig.cluster.reply((shard, request) -> {
+            if (request.hasStartJob()) {
+                rig.cluster.down.clear();
+            }
+            return answer(shard, request);
+        });
+
+        assertProblem(rig.post("/v1/cancellations", OPERATOR, PAYMENT), 503, "unavailable");
+        assertThat(parts).map(List::size).containsExactly(1, 0, 1);
+    }
+
+    @Test
     void aPreviewStartsNoOtherJobThanItsOwn() {
         String preview = preview();
         rig.cluster.asked.clear();
@@ -185,16 +211,20 @@ class JobsTest {
     }
 
     private String preview() {
-        rig.cluster.reply((shard, _) -> Reply.newBuilder()
+        rig.cluster.reply((shard, _) -> causesOf(shard));
+        JsonNode preview = json(rig.post("/v1/cancellations?dry_run=true", OPERATOR, PAYMENT));
+        keepJobs();
+        return preview.get("preview").asString();
+    }
+
+    private static Reply.Builder causesOf(int shard) {
+        return Reply.newBuilder()
                 .setCauses(Causes.newBuilder()
                         .setLastNumber(100 + shard)
                         .addCauses(Causes.Cause.newBuilder()
                                 .setService("payment")
                                 .setReason(Reason.PAYMENT_UNAVAILABLE)
-                                .setCount(shard))));
-        JsonNode preview = json(rig.post("/v1/cancellations?dry_run=true", OPERATOR, PAYMENT));
-        keepJobs();
-        return preview.get("preview").asString();
+                                .setCount(shard)));
     }
 
     private static String withPreview(String service, String preview) {
