@@ -51,6 +51,15 @@ A quiet shard's bookmark would fall behind the retention, and every plain restar
 `authorized` as event 2, and in another `stuck`, with the authorization's answer lost. With those records gone the nodes and the providers are the same in both. The first needs `authorized` to be 2, and the second needs more.
 The promise is at least once, and a consumer can tell a repeat by its type but can't recover a skip. `FeedTest.whatItHasHeardIsNotToldAgainThoughTheBackupIsOlderThanTheTopicsRetention` is expected to fail.
 
+A second model looked for a way round that, and found none.
+
+| Considered | Why not |
+|---|---|
+| Give each kind a fixed number, with room for `stuck` between | It would work, but every order would have gaps in plain use, and the released numbers 1 to 5 would change |
+| Derive `id` from the kind | A consumer goes by `ordersequence`, and would still handle it twice. The type already tells as much |
+| Copy each order's last number forward in the topic, or into a compacted one | Nobody knows which backups exist, so that is every order for ever. A replaced cluster loses it too |
+| Hold back what the providers' ledgers show as done before the restore | A call's answer may have been lost, so its event was never told. That turns a repeat into a skip |
+
 ## A new subscriber missed the events of its roll-out: fixed
 
 **Cause.** A leader without the service knew of no such subscriber, and deleted each event once the others had it.

@@ -9,3 +9,8 @@
 **Test.** `FeedTest.aBrokerThatHangsIsNamedBeforeTheProducerGivesUp`.
 
 **Cost.** None.
+
+## In a read-back
+
+A model tester saw by reading that only sends had the timer. On real processes, a broker that answered the producer and not the reader was still unnamed after 30 s. A read-back now has the same timer, and named it
+after 11 s (`FeedTest.soIsOneThatHangsWhileTheTopicIsReadBack`).

@@ -44,7 +44,7 @@ public final class Feed {
 
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
 
-    /** Kafka's producer takes half a minute or more to give up on a broker that hangs. */
+    /** Kafka's clients take half a minute or more to give up on a broker that hangs. */
     private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
 
     /** How often events that the topic has refused are offered again, and the brokers' cluster is looked at. */
@@ -277,12 +277,17 @@ public final class Feed {
             if (!mayUse(to)) {
                 return;
             }
+            Loop.Timer silence = complainOfSilence();
             sink.read(
                     page.getReadBackFrom(),
                     ends,
                     bucket -> Buckets.shardOf(bucket, outboxes.shards()) == shard,
-                    stretch -> loop.execute(() -> handIn(page, to, stretch)),
+                    stretch -> loop.execute(() -> {
+                        silence.cancel();
+                        handIn(page, to, stretch);
+                    }),
                     cause -> loop.execute(() -> {
+                        silence.cancel();
                         complain("it must read the topic back first, and can't: " + cause);
                         loop.schedule(AFTER_FAILURE, this::rest);
                     }));
@@ -340,9 +345,7 @@ public final class Feed {
             if (events.isEmpty()) {
                 proceed(delivery);
             } else if (mayUse(delivery.to)) {
-                Loop.Timer silence = loop.schedule(
-                        LONGEST_SILENCE,
-                        () -> complain("no broker has answered in " + LONGEST_SILENCE.toSeconds() + " s"));
+                Loop.Timer silence = complainOfSilence();
                 sink.send(
                         delivery.to.cluster(),
                         events,
@@ -385,6 +388,11 @@ public final class Feed {
 
         private void rest() {
             busy = false;
+        }
+
+        private Loop.Timer complainOfSilence() {
+            return loop.schedule(
+                    LONGEST_SILENCE, () -> complain("no broker has answered in " + LONGEST_SILENCE.toSeconds() + " s"));
         }
 
         private void complain(String cause) {

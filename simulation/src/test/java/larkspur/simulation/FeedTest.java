@@ -105,6 +105,24 @@ class FeedTest {
     }
 
     @Test
+    void soIsOneThatHangsWhileTheTopicIsReadBack() {
+        withFeed((shop, topic) -> {
+            topic.readingHang = Duration.ofSeconds(60);
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            shop.sell(1);
+            shop.idle(15);
+            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
+                    .contains("no broker has answered in 10 s");
+
+            topic.readingHang = Duration.ZERO;
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
+                    .containsOnly("");
+        });
+    }
+
+    @Test
     void shoppersWhoTakeEveryPlaceForAWaitHoldUpNoEvent() {
         withFeed((shop, topic) -> {
             shop.sell(1);
@@ -200,33 +218,62 @@ class FeedTest {
 
     @Test
     void soItDoesIfTheNodesHadNotReachedKafkaByTheBackup() {
-        hearsAfterARestoreWithNoBookmark(false);
+        hearsAfterARestoreWithNoBookmark((_, _) -> {});
+    }
+
+    @Test
+    void soItDoesIfTheTopicWasThenMadeAgainAndTheShopWentOn() {
+        hearsAfterARestoreWithNoBookmark((shop, topic) -> {
+            topic.makeAgain();
+            topic.allowsJumps = true;
+            shop.idle(10);
+            shop.sell(1);
+            shop.idle(2);
+        });
     }
 
     @Test
     @ExpectedToFail(value = "the empty topic looks as after a plain restart", withExceptions = AssertionError.class)
     void soItDoesIfTheTopicWasThenMadeAgain() {
-        hearsAfterARestoreWithNoBookmark(true);
+        hearsAfterARestoreWithNoBookmark((_, topic) -> {
+            topic.makeAgain();
+            topic.allowsJumps = true;
+        });
     }
 
-    private static void hearsAfterARestoreWithNoBookmark(boolean madeAgain) {
+    @Test
+    void aRestartBeforeTheNodesHaveReachedKafkaLeavesNoGap() {
         Topic topic = new Topic(1);
         topic.failingShare = 1;
         Shop.run(3, Map.of(), topic, shop -> {
             topic.standIn(shop.world);
             shop.fail("refuse authorize");
             shop.place(1);
-            Backups.Copy beforeItSticks = shop.world.backups.take();
+            shop.world.backups.restore(shop.world.backups.take(), shop::heal);
             topic.failingShare = 0;
-            shop.idle(30);
-            if (madeAgain) {
-                topic.makeAgain();
-                topic.allowsJumps = true;
-            }
-            shop.world.backups.restore(beforeItSticks, shop::heal);
             shop.awaitNodes();
 
             assertThat(topic.differences(drain(shop))).isEmpty();
+        });
+    }
+
+    private static void hearsAfterARestoreWithNoBookmark(BiConsumer<Shop, Topic> meanwhile) {
+        Topic topic = new Topic(1);
+        topic.failingShare = 1;
+        Shop.run(3, Map.of(), topic, shop -> {
+            topic.standIn(shop.world);
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            Backups.Copy beforeItSticks = shop.world.backups.take();
+            topic.failingShare = 0;
+            shop.idle(30);
+            meanwhile.accept(shop, topic);
+            int lost = topic.orders() - 1;
+            shop.world.backups.restore(beforeItSticks, shop::heal);
+            shop.awaitNodes();
+
+            assertThat(topic.differences(drain(shop), lost)).isEmpty();
+            assertThat(topic.eventsOf(order).getLast().getKind()).isEqualTo(FeedEvent.Kind.PAYMENT_CAPTURED);
         });
     }
 

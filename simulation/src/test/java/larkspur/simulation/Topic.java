@@ -41,6 +41,8 @@ final class Topic implements Plant {
     boolean allowsJumps;
     /** How much longer each acknowledgement takes. */
     Duration hang = Duration.ZERO;
+    /** How much longer each stretch of a read-back takes. */
+    Duration readingHang = Duration.ZERO;
     /** A planted bug. */
     boolean lying;
 
@@ -99,6 +101,10 @@ final class Topic implements Plant {
                 FeedEvent.newBuilder().setOrder(OrderRef.of("other", 1).key()).build()));
     }
 
+    int orders() {
+        return firstCopies.size();
+    }
+
     int repeats() {
         return repeats;
     }
@@ -113,9 +119,14 @@ final class Topic implements Plant {
 
     /** How the topic differs from these finished orders, in words. */
     List<String> differences(List<SeenOrder> orders) {
+        return differences(orders, 0);
+    }
+
+    /** Likewise, if it also tells of so many orders that a restore has lost. */
+    List<String> differences(List<SeenOrder> orders, int lost) {
         List<String> differences = new ArrayList<>(flaws);
-        if (firstCopies.size() != orders.size()) {
-            differences.add("The topic has " + firstCopies.size() + " orders, not " + orders.size());
+        if (orders() != orders.size() + lost) {
+            differences.add("The topic has " + orders() + " orders, not " + (orders.size() + lost));
         }
         for (SeenOrder order : orders) {
             List<FeedEvent> events = eventsOf(order);
@@ -244,7 +255,8 @@ final class Topic implements Plant {
                 IntPredicate buckets,
                 Consumer<Stretch> then,
                 Consumer<String> onFailure) {
-            answer(() -> then.accept(stretch(from, ends, buckets)), onFailure);
+            Runnable reading = () -> then.accept(stretch(from, ends, buckets));
+            answer(readingHang.isZero() ? reading : () -> sender.schedule(readingHang, reading), onFailure);
         }
 
         private void answer(Runnable success, Consumer<String> onFailure) {

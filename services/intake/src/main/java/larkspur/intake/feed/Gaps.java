@@ -49,16 +49,22 @@ final class Gaps {
         }
     }
 
-    /** A store of release 0.2.0 has sent events and has no bookmark, so no id says whether the topic has been replaced. */
+    /**
+     * A store of release 0.2.0 has no bookmark, and nor has one that had never reached Kafka. So no id says whether the topic has
+     * been replaced. That matters only if the shard has sent events, which the latter can learn from the topic alone.
+     */
     static void doubt(FeedBounds.Builder bounds) {
-        if (bounds.hasUnread() && bounds.getNumbered() > 0) {
-            bounds.getUnreadBuilder().setUnproven(true);
+        if (bounds.hasUnread()) {
+            bounds.getUnreadBuilder().setUnproven(true).setSent(bounds.getNumbered() > 0);
         }
     }
 
     /** The topic is the one that got the shard's events if it is older than the copy, or has what was sent first. */
     static void seekProof(FeedBounds.Builder bounds, ReadBack found, long firstSentUntil) {
         ColdStarts unread = bounds.getUnread();
+        if (unread.getUnproven() && found.getEventsCount() > 0) {
+            bounds.getUnreadBuilder().setSent(true);
+        }
         if (unread.getUnproven()
                 && (found.getHasOlder()
                         || found.getEventsList().stream()
@@ -72,7 +78,8 @@ final class Gaps {
     static void endReadBack(Transaction tx, FeedBounds.Builder bounds) {
         ColdStarts unread = bounds.getUnread();
         bounds.clearUnread();
-        if (!(unread.getGap() || unread.getUnproven()) || unread.getLastStamp() == 0 || bounds.getLast() == 0) {
+        boolean mayLack = unread.getGap() || (unread.getUnproven() && unread.getSent());
+        if (!mayLack || unread.getLastStamp() == 0 || bounds.getLast() == 0) {
             return;
         }
         Jump before = bounds.getJump();
