@@ -52,6 +52,7 @@ public record Node(
         Archive archive,
         Stores stores,
         Requests<Request, Reply> requests,
+        Supplier<Duration> retryBudget,
         Consumer<ClusterSettings> tuner) {
 
     /** Hands its leaderships on and ends all waits for a change. It still forwards requests when it runs the task. */
@@ -123,6 +124,7 @@ public record Node(
                 borrower::relieve,
                 feedAgreement::modeOf);
 
+        Supplier<Duration> retryBudget = () -> requireNonNull(current.get()).retryBudget();
         Saga saga = new Saga(
                 own.poisonCustomer()
                         .map(customer -> poisoned(world, customer))
@@ -130,11 +132,7 @@ public record Node(
                         .withProviderTime(clocks),
                 stores,
                 placement,
-                shard -> participants(
-                        intake,
-                        payment.of(shard),
-                        warehouse.of(shard),
-                        () -> requireNonNull(current.get()).retryBudget()));
+                shard -> participants(intake, payment.of(shard), warehouse.of(shard), retryBudget));
         Requests<Request, Reply> requests = saga.requestsTo(intake, strain.overloaded(), strain.floorPerSecond());
         borrower.askThrough(requests);
         DiskWatch filling = new DiskWatch(
@@ -160,7 +158,7 @@ public record Node(
                 archive,
                 reports);
         directory.start(saga::lead);
-        return new Node(cluster, directory, archive, stores, requests, changed -> {
+        return new Node(cluster, directory, archive, stores, requests, retryBudget, changed -> {
             current.set(changed);
             intake.setLimits(changed.backlogLimit(), changed.keyWindow());
             payment.setCallTimeout(changed.callTimeout());

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -65,7 +66,12 @@ final class NodeMetrics {
         sample();
     }
 
-    static void show(Archive archive, MeterRegistry registry) {
+    static void show(Node node, MeterRegistry registry) {
+        Gauge.builder(
+                        "larkspur.retry.budget.seconds",
+                        () -> node.retryBudget().get().toMillis() / 1e3)
+                .register(registry);
+        Archive archive = node.archive();
         registry.gauge("larkspur.archive.usable", archive, it -> it.status().usable() ? 1 : 0);
         registry.more().counter("larkspur.archive.orders", Tags.empty(), archive, it ->
                 (double) it.status().archived());

@@ -258,7 +258,7 @@ final class NodeProcess {
         list.start(() -> node.directory().atlas().seats());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         new NodeMetrics(loop, node.cluster(), registry).start(settings.dataDir());
-        NodeMetrics.show(node.archive(), registry);
+        NodeMetrics.show(node, registry);
         security.report(registry);
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);

@@ -203,6 +203,7 @@ final class Closing {
                 Duration.ZERO,
                 false,
                 world.plan.retryBudget(),
+                null,
                 new Terms.BacklogLimit(leastBacklog, 0),
                 world.fleet.lastStartMicros(),
                 replaysOfEverything,

@@ -48,7 +48,7 @@ class EvidenceTest {
 
         List<String> broken = new Evidence(List.of(), List.of(), holdsOfLostOrders)
                 .judge(
-                        new Terms(Duration.ZERO, false, null, null, null, List.of(), List.of(List.of())),
+                        new Terms(Duration.ZERO, false, null, null, null, null, List.of(), List.of(List.of())),
                         (order, _) -> !order.id().equals("order-9"),
                         new Story(new Simulation(1).loop()));
 

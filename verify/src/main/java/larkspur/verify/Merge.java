@@ -119,7 +119,7 @@ final class Merge {
         boolean judged = !promise.unit.isEmpty()
                 && (promise != Promise.P8
                         || (report.backlogLimit() != null && report.part().of() == 1))
-                && (promise != Promise.P11 || report.options().retryBudget() != null);
+                && (promise != Promise.P11 || report.options().retryBudget() != null || findings.checked(promise) > 0);
         long violations = findings.violations(promise);
         Verdict.Result result =
                 violations > 0 ? Verdict.Result.BROKEN : judged ? Verdict.Result.HOLDS : Verdict.Result.NOT_JUDGED;

@@ -14,6 +14,7 @@ import larkspur.load.v1.Event;
 import larkspur.verify.checks.Tally;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.gather.Gatherer;
+import larkspur.verify.gather.NodeRuns;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -24,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param patience how long orders, captures and undos may take to come to rest
  * @param clockError what is allowed between two times, beyond the measured offsets of their clocks
  * @param allowStuck whether an order may still be stuck at the end
- * @param retryBudget the cluster's, or null to leave P11 unjudged
+ * @param retryBudget the cluster's in all the histories, or null to go by what the nodes have now
  */
 public record Verifier(
         Duration patience,
@@ -103,16 +104,18 @@ public record Verifier(
                                 && event.getBody().matches("\\s*\\{\\s*}\\s*"))
                         .map(event -> gatherer.sentMicros(history, event)))
                 .toList();
+        NodeRuns runs = gatherer.runs(cluster);
         return new Terms(
                 clockError,
                 allowStuck,
                 retryBudget,
+                runs.retryBudget(),
                 limitApplies
                         ? new Terms.BacklogLimit(
                                 backlog.path("limit").asLong(),
                                 backlog.path("accepted").asLong(0))
                         : null,
-                gatherer.lastStartMicros(cluster),
+                gatherer.lastStartMicros(runs),
                 replays,
                 gatherer.stock());
     }

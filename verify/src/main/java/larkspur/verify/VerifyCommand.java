@@ -57,7 +57,7 @@ public final class VerifyCommand implements Callable<Integer> {
             names = "--retry-budget",
             paramLabel = "TIME",
             converter = DurationConverter.class,
-            description = "The cluster's retry budget. Without it, P11 is not judged.")
+            description = "The cluster's retry budget. Default: the nodes' own, for orders since the last one started.")
     private @Nullable Duration retryBudget;
 
     @Option(

@@ -81,7 +81,7 @@ final class FakeCluster implements AutoCloseable {
                             + "\",\"state\":\"gone\"}]}");
         }
         if (request.path().equals("/metrics")) {
-            return json(200, "process_uptime_seconds " + uptimeSeconds + "\n");
+            return json(200, "process_uptime_seconds " + uptimeSeconds + "\nlarkspur_retry_budget_seconds 900.0\n");
         }
         if (request.path().equals("/v1/topology")) {
             return json(

@@ -252,7 +252,8 @@ final class Story {
     }
 
     Judge judge(CustomerEvidence evidence) {
-        Terms terms = new Terms(clockError, allowStuck, retryBudget, limit, lastStartMicros, replays, List.of(stock));
+        Terms terms =
+                new Terms(clockError, allowStuck, retryBudget, null, limit, lastStartMicros, replays, List.of(stock));
         Judge part = new Judge(terms);
         part.judge(evidence);
         Judge whole = new Judge(terms);

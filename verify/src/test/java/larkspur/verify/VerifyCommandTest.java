@@ -125,6 +125,18 @@ class VerifyCommandTest {
     }
 
     @Test
+    void anOrderSinceTheLastStartIsHeldToTheNodesOwnRetryBudget() throws IOException {
+        record(Story.accepted().read(60_000, stuck()));
+        cluster.orders.add(stuck().build());
+
+        assertThat(verify("--allow-stuck")).as("%s%s", out, err).isZero();
+        cluster.uptimeSeconds = System.currentTimeMillis() / 1e3 + 3_600;
+        assertThat(verify("--allow-stuck", "--retry-budget", "60s")).isZero();
+        assertThat(verify("--allow-stuck")).isEqualTo(1);
+        assertThat(out.toString()).contains("stuck before its retry budget had passed");
+    }
+
+    @Test
     void reportsALostOrder() throws IOException {
         record(Story.happy());
 

@@ -10,7 +10,6 @@ import larkspur.load.v1.SeenOrder;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Effect;
 import larkspur.verify.evidence.OrderEvidence;
-import larkspur.verify.evidence.Origin;
 import larkspur.verify.evidence.Sighting;
 import larkspur.verify.evidence.State;
 import larkspur.verify.evidence.Step;
@@ -59,11 +58,7 @@ final class Honesty {
 
     /** Only a restart makes the pipeline unsure of a charge, and only for the orders that it had by then. */
     private static void checkUnknownCharge(OrderEvidence order, Terms terms, Findings findings) {
-        Long lastStart = terms.lastStartMicros();
-        Origin origin = order.origin();
-        if (lastStart == null
-                || origin == null
-                || !terms.before(lastStart, origin.intent().firstSentMicros())) {
+        if (!terms.isSinceLastStart(order)) {
             return;
         }
         order.sightings().stream()

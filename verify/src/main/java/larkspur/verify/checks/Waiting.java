@@ -41,7 +41,7 @@ final class Waiting {
             } else if (isAheadOfSchedule(order, state.first(), terms)) {
                 findings.flag(P10, order, "the back-off allows no such attempt yet: " + Words.of(state.first()));
             }
-            Duration budget = terms.retryBudget();
+            Duration budget = terms.budgetOf(order);
             if (budget != null && waitsForProvider(state)) {
                 checkBudget(order, state, budget, terms, findings);
             }

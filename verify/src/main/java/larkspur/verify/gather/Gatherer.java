@@ -96,9 +96,13 @@ public final class Gatherer implements AutoCloseable {
         throw new IOException("Can't reach the cluster with this operator key. " + last);
     }
 
+    public NodeRuns runs(JsonNode cluster) {
+        return NodeRuns.of(cluster.path("nodes"), target);
+    }
+
     /** The latest time at which one of the listed nodes can have started, or null unless each tells how long it has run. */
-    public @Nullable Long lastStartMicros(JsonNode cluster) {
-        Duration shortest = Uptimes.shortest(cluster.path("nodes"), target);
+    public @Nullable Long lastStartMicros(NodeRuns runs) {
+        Duration shortest = runs.shortestUptime();
         return shortest == null ? null : timeline.latest(Timeline.AUDIT, clock.micros()) - shortest.toNanos() / 1_000;
     }
 
