@@ -6,10 +6,12 @@ import static org.awaitility.Awaitility.await;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -62,6 +64,39 @@ class MembershipIT {
             cluster.startByHand(4);
             await().atMost(Run.PATIENCE).until(() -> Api.isOk(cluster.url(4).resolve("/livez")));
             assertThat(api.peek(cluster.url(4).resolve("/v1/nodes"))).isPresent();
+        }
+    }
+
+    @Test
+    void anOldDiskThatStartsFirstBringsNoReplacedKeyBack(@TempDir Path backup) throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s")) {
+            cluster.run("up", "--nodes=5").succeeded();
+            cluster.run("down").succeeded();
+            Path welcome = Path.of(cluster.node(3).path("data_dir").asString(), "welcome");
+            Files.copy(welcome, backup.resolve("welcome"));
+            String old = cluster.file().path("operator_key").asString();
+            Files.writeString(
+                    Secrets.file(dir), Files.readString(Secrets.file(dir)).replace(old, "a-new-key"));
+            Api api = new Api(List.of(), "a-new-key", cluster.trust());
+            IntPredicate takesNewKey =
+                    node -> api.peek(cluster.url(node).resolve("/v1/nodes")).isPresent();
+            List<Process> started = new ArrayList<>();
+            for (int node : List.of(0, 3, 4)) {
+                started.add(cluster.startByHand(node));
+                await().atMost(Run.PATIENCE).until(() -> takesNewKey.test(node));
+            }
+            for (Process process : started) {
+                process.destroyForcibly().waitFor();
+            }
+
+            Files.copy(backup.resolve("welcome"), welcome, StandardCopyOption.REPLACE_EXISTING);
+            for (int node : List.of(3, 4)) {
+                cluster.startByHand(node);
+                await().atMost(Run.PATIENCE)
+                        .until(() -> Api.isOk(cluster.url(node).resolve("/livez")));
+            }
+            assertThat(takesNewKey.test(4)).isTrue();
+            await().atMost(Run.PATIENCE).until(() -> takesNewKey.test(3));
         }
     }
 

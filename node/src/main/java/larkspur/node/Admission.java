@@ -1,8 +1,11 @@
 package larkspur.node;
 
+import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import larkspur.directory.ClusterId;
 import larkspur.directory.v1.News;
 import larkspur.node.v1.Welcome;
@@ -20,16 +23,26 @@ record Admission(Applicant applicant, Welcome welcome, Trust trust) {
                         welcome.getConfirmed() || applicant.history().cluster().equals(ClusterId.NONE));
     }
 
-    /** Asks until a founder answers, and passes its welcome on. Returns at once if the node started with those. */
-    void awaitFounder(Consumer<Welcome> listener) throws InterruptedException {
-        while (!welcome.getFirstHand()) {
-            Optional<Welcome> current = applicant.withFoundersSettings(welcome, trust);
-            if (current.isPresent()) {
-                applicant.remember(current.get());
-                listener.accept(current.get());
-                return;
+    /**
+     * Asks until a founder answers, and passes its welcome on. Returns at once if the node started with those. Meanwhile it passes
+     * on any later settings that another node has, since this one may be on an old disk.
+     *
+     * @param nodes the URLs of the cluster's nodes
+     */
+    void awaitFounder(Supplier<List<URI>> nodes, Consumer<Welcome> listener) throws InterruptedException {
+        Welcome current = welcome;
+        while (!current.getFirstHand()) {
+            Optional<Welcome> later = applicant.withFoundersSettings(current, trust);
+            if (later.isEmpty()) {
+                later = applicant.withLaterSettings(current, nodes.get(), trust);
             }
-            Thread.sleep(PAUSE);
+            if (later.isPresent()) {
+                current = later.get();
+                applicant.remember(current);
+                listener.accept(current);
+            } else {
+                Thread.sleep(PAUSE);
+            }
         }
     }
 }

@@ -83,8 +83,9 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
         stored.map(Welcome::getNode)
                 .or(() -> history.cluster().equals(ClusterId.NONE) ? Optional.empty() : LayoutFile.nodeOf(dataDir))
                 .ifPresent(application::setNode);
-        Welcome welcome = apply(trust, application, stored);
-        requireSameHistory(welcome);
+        Welcome answer = apply(trust, application, stored);
+        requireSameHistory(answer);
+        Welcome welcome = stored.map(own -> withLaterOf(own, answer)).orElse(answer);
         if (welcome.getFirstHand()) {
             return welcome;
         }
@@ -95,10 +96,41 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
             Thread.sleep(PAUSE);
             current = withFoundersSettings(welcome, trust);
         }
-        if (current.isEmpty()) {
-            LOG.warn("Starting with settings that may be old, as no founder has answered");
+        if (current.isPresent()) {
+            return current.get();
         }
-        return current.orElse(welcome);
+        LOG.warn("Starting with settings that may be old, as no founder has answered");
+        List<URI> joined =
+                DataFolder.joinedNodes(dataDir, settingsOf(welcome).nodes().size());
+        return withLaterSettings(welcome, joined, trust).orElse(welcome);
+    }
+
+    /** Release 0.2.0 stored nothing that orders two settings. Then those of a cluster at work count. */
+    private static Welcome withLaterOf(Welcome stored, Welcome answer) {
+        if (!ClusterId.agree(stored.getMap().getCluster(), answer.getMap().getCluster())) {
+            return answer;
+        }
+        return SettingsOrder.isLater(answer, stored)
+                        || (answer.getConfirmed() && !SettingsOrder.isLater(stored, answer))
+                ? SettingsOrder.succeed(stored, answer)
+                : SettingsOrder.withSettingsOf(SettingsOrder.succeed(answer, stored), answer);
+    }
+
+    /** Asks the members and these nodes, and is empty if none has later settings than the welcome. */
+    Optional<Welcome> withLaterSettings(Welcome welcome, List<URI> nodes, Trust trust) throws InterruptedException {
+        Set<URI> asked = new LinkedHashSet<>(members);
+        asked.addAll(nodes);
+        asked.remove(URI.create(profile.getUrl()));
+        return firstAnswer(
+                        List.copyOf(asked),
+                        enquiry().setCluster(welcome.getMap().getCluster()).build(),
+                        trust,
+                        answer -> isOfCluster(answer, welcome) && SettingsOrder.isLater(answer, welcome))
+                .map(answer -> takeUp(answer, welcome));
+    }
+
+    private static Welcome takeUp(Welcome answer, Welcome welcome) {
+        return SettingsOrder.withSettingsOf(SettingsOrder.succeed(welcome, answer), welcome);
     }
 
     /**
@@ -110,20 +142,19 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                 .setNode(welcome.getNode())
                 .setCluster(welcome.getMap().getCluster())
                 .build();
-        // A founder's machine may serve another cluster by now, whose nodes on empty folders have no id yet.
-        Predicate<Welcome> ofCluster = answer -> isOfCluster(answer)
-                && ClusterId.leadsTo(
-                        welcome.getMap().getCluster(), answer.getMap().getCluster());
+        Predicate<Welcome> ofCluster = answer -> isOfCluster(answer, welcome);
         Set<URI> asked = new LinkedHashSet<>(members);
         asked.addAll(settingsOf(welcome).nodes());
         firstAnswer(members, application, trust, ofCluster)
                 .ifPresent(member -> asked.addAll(settingsOf(member).nodes()));
         return firstAnswer(List.copyOf(asked), application, trust, ofCluster.and(Welcome::getFirstHand))
-                .map(answer -> welcome.toBuilder()
-                        .setSettings(answer.getSettings())
-                        .setRegions(answer.getRegions())
-                        .setFirstHand(true)
-                        .build());
+                .map(answer -> takeUp(answer, welcome));
+    }
+
+    /** A node's machine may serve another cluster by now, whose nodes on empty folders have no id yet. */
+    private boolean isOfCluster(Welcome answer, Welcome own) {
+        return isOfCluster(answer)
+                && ClusterId.leadsTo(own.getMap().getCluster(), answer.getMap().getCluster());
     }
 
     private boolean isOfCluster(Welcome answer) {
@@ -177,7 +208,9 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
 
     private Optional<Welcome> stored() throws IOException {
         Optional<byte[]> sealed = SmallFile.bytesOf(dataDir.resolve(FILE));
-        return sealed.isPresent() ? open(sealed.get()) : Optional.empty();
+        Optional<Welcome> stored = sealed.isPresent() ? open(sealed.get()) : Optional.empty();
+        return stored.map(welcome ->
+                welcome.toBuilder().setConfirmed(false).setFirstHand(false).build());
     }
 
     private Welcome apply(Trust trust, Application.Builder application, Optional<Welcome> stored)
@@ -208,10 +241,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
             }
             if (stored.isPresent()) {
                 LOG.warn("No member has answered. {}", trouble);
-                return stored.get().toBuilder()
-                        .setConfirmed(false)
-                        .setFirstHand(false)
-                        .build();
+                return stored.get();
             }
             if (round == 0) {
                 LOG.warn("Waiting to join. {}", trouble);

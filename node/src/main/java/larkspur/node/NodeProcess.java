@@ -8,6 +8,7 @@ import java.net.URI;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
+import larkspur.directory.Atlas;
 import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.LetterCounts;
@@ -127,8 +129,11 @@ final class NodeProcess {
             if (admission.isPresent()) {
                 admission
                         .get()
-                        .awaitFounder(current ->
-                                loop.execute(() -> takeLate(current, settings.cluster(), regions, network, running)));
+                        .awaitFounder(
+                                () -> loop.call(
+                                        () -> urlsOf(running.node.directory().atlas())),
+                                current -> loop.execute(
+                                        () -> takeLate(current, settings.cluster(), regions, network, running)));
             }
             Thread.currentThread().join();
         } finally {
@@ -169,7 +174,15 @@ final class NodeProcess {
         running.node.stores().setWarmingUp(cold);
     }
 
-    /** Takes up the settings of a founder that answered only after this node had started. */
+    /** Without the nodes that have left, whose machines may be off for good. */
+    private static List<URI> urlsOf(Atlas atlas) {
+        return atlas.seats().stream()
+                .filter(seat -> !atlas.hasLeft(seat.getNode()))
+                .map(seat -> URI.create(seat.getProfile().getUrl()))
+                .toList();
+    }
+
+    /** Takes up a founder's settings that came only after this node had started. */
     private static void takeLate(
             Welcome welcome, ClusterSettings used, ProviderRegions regions, PeerNetwork network, Running running) {
         ClusterSettings current = Applicant.settingsOf(welcome);
@@ -264,6 +277,7 @@ final class NodeProcess {
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         Reception reception = new Reception(
                 settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
+        admission.map(Admission::welcome).ifPresent(reception::handOn);
         Running running = new Running(
                 node, folder.disk(), api, providers, reception, new AtomicReference<>(), new AtomicBoolean());
         node.cluster().addToReports(report -> {

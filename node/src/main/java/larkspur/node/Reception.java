@@ -52,11 +52,10 @@ record Reception(
                 api);
     }
 
-    /** From now on it passes these settings on, and not those that the node started with. */
-    void handOn(Welcome founders) {
-        handedOn.set(Welcome.newBuilder()
-                .setSettings(founders.getSettings())
-                .setRegions(founders.getRegions())
+    /** From now on it passes on the settings that this node was given here. */
+    void handOn(Welcome given) {
+        handedOn.set(given.toBuilder()
+                .setRegions(ProviderRegions.ofJoined(given).regions())
                 .build());
     }
 
@@ -121,17 +120,19 @@ record Reception(
     }
 
     private HttpResponse welcome(int node) {
-        Welcome welcome = Welcome.newBuilder(handedOn.get())
+        Welcome.Builder welcome = Welcome.newBuilder(handedOn.get())
                 .setNode(node)
                 .setFirstHand(firstHand)
                 .setCalls(list.isConfirmed())
                 .setMap(directory.atlas().since(0))
-                .setConfirmed(directory.isConfirmed())
-                .build();
+                .setConfirmed(directory.isConfirmed());
+        if (firstHand) {
+            welcome.setIssuedMillis(System.currentTimeMillis());
+        }
         return HttpResponse.of(
                 200,
                 "application/octet-stream",
-                Seal.ofWelcomes(settings.clusterSecret()).close(welcome.toByteArray()));
+                Seal.ofWelcomes(settings.clusterSecret()).close(welcome.build().toByteArray()));
     }
 
     private static HttpResponse text(int status, String text) {

@@ -20,6 +20,7 @@ import larkspur.directory.History;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.node.v1.Application;
+import larkspur.node.v1.Regions;
 import larkspur.node.v1.Welcome;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
@@ -108,6 +109,114 @@ class ApplicantTest {
         applicant.withFoundersSettings(applicant.enter(Trust.SYSTEM, Duration.ZERO), Trust.SYSTEM);
 
         assertThat(applications).extracting(Application::getCluster).containsOnly("shop");
+    }
+
+    /** No founder runs, and the member that answers is on an old disk. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itKeepsItsSettingsIfAMembersAreOlder(boolean memberIsConfirmed) throws Exception {
+        HttpServer founder = server();
+        HttpServer member = server();
+        answer(member, 0, welcome(founder, OLD_LIMIT).setIssuedMillis(1).setConfirmed(memberIsConfirmed));
+        Applicant applicant = applicant(member);
+        Regions regions = ProviderRegions.of(List.of(URI.create("http://moved.invalid")), List.of());
+        Welcome stored = welcome(founder, NEW_LIMIT)
+                .setIssuedMillis(2)
+                .setRegions(regions)
+                .setFirstHand(true)
+                .build();
+        applicant.remember(stored);
+
+        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ZERO);
+
+        assertThat(welcome.getSettings()).isEqualTo(stored.getSettings());
+        assertThat(welcome.getRegions()).isEqualTo(regions);
+        assertThat(welcome.getFirstHand()).isFalse();
+    }
+
+    @Test
+    void alsoIfTheFoundersClockWentBackBetweenTheTwo() throws Exception {
+        HttpServer founder = server();
+        HttpServer member = server();
+        Welcome.Builder old = welcome(founder, OLD_LIMIT).setIssuedMillis(2);
+        answer(founder, 0, welcome(founder, NEW_LIMIT).setIssuedMillis(1).setFirstHand(true));
+        answer(member, 0, old);
+        Applicant applicant = applicant(member);
+        applicant.remember(old.build());
+        applicant.remember(applicant.enter(Trust.SYSTEM, Duration.ZERO));
+        founder.stop(0);
+
+        assertThat(limitOf(applicant.enter(Trust.SYSTEM, Duration.ZERO))).isEqualTo(NEW_LIMIT);
+    }
+
+    @Test
+    void itFollowsAMemberBackToSettingsThatAFounderHasPutBack() throws Exception {
+        HttpServer founder = server();
+        HttpServer member = server();
+        Welcome first = welcome(founder, OLD_LIMIT).setIssuedMillis(1).build();
+        Welcome second = given(first, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
+        answer(member, 0, given(second, welcome(founder, OLD_LIMIT).setIssuedMillis(3)).toBuilder());
+        Applicant applicant = applicant(member);
+        applicant.remember(second);
+
+        assertThat(limitOf(applicant.enter(Trust.SYSTEM, Duration.ZERO))).isEqualTo(OLD_LIMIT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofSettingsThatAnEarlierReleaseStoredOnlyThoseOfAClusterAtWorkReplaceItsOwn(boolean atWork) throws Exception {
+        HttpServer founder = server();
+        HttpServer member = server();
+        answer(member, 0, welcome(founder, NEW_LIMIT).setConfirmed(atWork));
+        Applicant applicant = applicant(member);
+        applicant.remember(welcome(founder, OLD_LIMIT).build());
+
+        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ZERO);
+
+        assertThat(limitOf(welcome)).isEqualTo(atWork ? NEW_LIMIT : OLD_LIMIT);
+        assertThat(welcome.hasRegions()).isFalse();
+    }
+
+    /** Its --join names only the founder, which comes up last. */
+    @Test
+    void onAnOldDiskItTakesTheSettingsOfANodeThatStartsLater() throws Exception {
+        HttpServer founder = server();
+        HttpServer other = server();
+        answer(other, 0, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
+        answer(founder, 4, welcome(founder, NEW_LIMIT + 1).setFirstHand(true));
+        Welcome old = welcome(founder, OLD_LIMIT).setIssuedMillis(1).build();
+        List<Long> limits = new ArrayList<>();
+
+        new Admission(applicant(founder), old, Trust.SYSTEM)
+                .awaitFounder(() -> List.of(urlOf(other)), welcome -> limits.add(limitOf(welcome)));
+
+        assertThat(limits).containsExactly(NEW_LIMIT, NEW_LIMIT + 1);
+    }
+
+    @Test
+    void butNotThoseOfAnotherClustersNode() throws Exception {
+        HttpServer other = server();
+        answer(
+                other,
+                0,
+                welcome(other, NEW_LIMIT)
+                        .setIssuedMillis(2)
+                        .setMap(News.newBuilder().setCluster("other")));
+        Welcome own = welcome(other, OLD_LIMIT).build();
+
+        assertThat(applicant(other, "shop").withLaterSettings(own, List.of(), Trust.SYSTEM))
+                .isEmpty();
+    }
+
+    /** What a node hands on once a founder has replaced its settings with these. */
+    private static Welcome given(Welcome former, Welcome.Builder founders) {
+        return SettingsOrder.succeed(former, founders.setFirstHand(true).build()).toBuilder()
+                .setFirstHand(false)
+                .build();
+    }
+
+    private static long limitOf(Welcome welcome) {
+        return Applicant.settingsOf(welcome).backlogLimit();
     }
 
     private Applicant applicant(HttpServer member) {
