@@ -238,3 +238,5 @@ A model that wrote none of them read the changes from b2bd2cb to 9e041b51, and r
 | `ForgottenEndingTest.evenIfItWasBookedBeforeTheCopy` went with a fix that was undone | Its case of unread news has no test now |
 
 `LostDiskTest` has been read since, and tightened.
+
+`MembershipIT.ofTwoProcessesOfOneNode…` started its second process on an empty folder, which [is now refused](bug-mistyped-id-stops-a-founder.md) while the first answers. That folder now has the node's `layout`, as a copy would. The assertions are the same.

@@ -241,16 +241,11 @@ class MembershipIT {
             cluster.kill(2);
             Process earlier = cluster.startByHand(2);
             cluster.awaitReady(2);
-            List<String> elsewhere = new ArrayList<>();
-            cluster.node(2).path("command").forEach(word -> elsewhere.add(word.asString()));
-            elsewhere.set(
-                    elsewhere.indexOf("--data-dir") + 1,
-                    otherFolder.resolve("data").toString());
-            elsewhere.set(
-                    elsewhere.indexOf("--pid-file") + 1,
-                    otherFolder.resolve("pid").toString());
-            elsewhere.add("--listen=127.0.0.2");
-            Process later = new ProcessBuilder(elsewhere)
+            // As in any copy of its folder.
+            Files.copy(
+                    Path.of(cluster.node(2).path("data_dir").asString(), "layout"),
+                    Files.createDirectory(otherFolder.resolve("data")).resolve("layout"));
+            Process later = nodeTwoElsewhere(cluster, otherFolder)
                     .redirectErrorStream(true)
                     .redirectOutput(otherFolder.resolve("log").toFile())
                     .start();
@@ -266,6 +261,39 @@ class MembershipIT {
                 later.destroyForcibly().waitFor();
             }
         }
+    }
+
+    @Test
+    void aFounderOnANewFolderDoesNotTakeTheNumberOfOneThatRuns(@TempDir Path otherFolder) throws Exception {
+        try (var cluster = TestCluster.up(dir, "--shards=1", "--warm-up=0s")) {
+            Path log = otherFolder.resolve("log");
+            Process mistyped = nodeTwoElsewhere(cluster, otherFolder)
+                    .redirectErrorStream(true)
+                    .redirectOutput(log.toFile())
+                    .start();
+            try {
+                await().atMost(Run.PATIENCE)
+                        .until(() ->
+                                !mistyped.isAlive() || Files.readString(log).contains("Started node 2"));
+                assertThat(log).content().contains("already answers at " + cluster.url(2), "its own --id");
+                assertThat(mistyped.waitFor()).isEqualTo(78);
+                assertThat(otherFolder.resolve("data/layout")).doesNotExist();
+                cluster.awaitReady(2);
+            } finally {
+                mistyped.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private static ProcessBuilder nodeTwoElsewhere(TestCluster cluster, Path otherFolder) throws Exception {
+        List<String> elsewhere = new ArrayList<>();
+        cluster.node(2).path("command").forEach(word -> elsewhere.add(word.asString()));
+        elsewhere.set(
+                elsewhere.indexOf("--data-dir") + 1, otherFolder.resolve("data").toString());
+        elsewhere.set(
+                elsewhere.indexOf("--pid-file") + 1, otherFolder.resolve("pid").toString());
+        elsewhere.add("--listen=127.0.0.2");
+        return new ProcessBuilder(elsewhere);
     }
 
     /** Nodes 0 to 2 hold the directory and shards 0 to 2, and nodes 3 to 5 the other shards. */

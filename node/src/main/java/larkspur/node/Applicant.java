@@ -61,7 +61,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     }
 
     /** It does not listen yet, so whoever answers at its URL is another node. To the members it would be that one on a new disk. */
-    private boolean isAnsweredFor(Trust trust) throws InterruptedException {
+    boolean isAnsweredFor(Trust trust) throws InterruptedException {
         try {
             int status = ask(
                             trust.blockingClient(),

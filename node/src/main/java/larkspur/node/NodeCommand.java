@@ -158,6 +158,13 @@ public final class NodeCommand implements Callable<Integer> {
         others.remove(settings.id());
         Applicant asker =
                 new Applicant(others, settings.profile(), dataDir, clusterSecret, DataFolder.identify(dataDir));
+        // A folder that has been used knows its number. On a new one nothing else shows a mistyped --id.
+        if (LayoutFile.nodeOf(dataDir).isEmpty() && asker.isAnsweredFor(security.members())) {
+            throw new WrongFolder(
+                    ("Another process already answers at %s, and this one would take its place as node %d."
+                                    + " Give this founder its own --id, or stop the other first")
+                            .formatted(settings.profile().getUrl(), settings.id()));
+        }
         Optional<Welcome> running = asker.enquire(security.members());
         running.ifPresent(asker::requireSameHistory);
         claim(settings, running.isEmpty() && LayoutFile.nodeOf(dataDir).isEmpty());
