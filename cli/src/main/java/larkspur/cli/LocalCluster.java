@@ -16,6 +16,7 @@ import larkspur.certs.Authority;
 import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
+import larkspur.platform.Folders;
 import larkspur.transport.Trust;
 import org.jspecify.annotations.Nullable;
 
@@ -348,7 +349,7 @@ final class LocalCluster {
     }
 
     private void save() throws IOException {
-        Files.createDirectories(dir);
+        Folders.makeDurable(dir);
         secrets.write(dir);
         new ClusterFile(
                         ClusterFile.FORMAT,

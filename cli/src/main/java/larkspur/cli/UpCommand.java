@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
 import larkspur.node.NodeCommand;
 import larkspur.pages.Pages;
+import larkspur.platform.Folders;
 import larkspur.platform.PrivateFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -138,7 +138,7 @@ final class UpCommand implements Callable<Integer> {
             PrivateFiles.restrictContents(dir, OWN_NAMES);
             LostData.refuse(dir, cluster);
             if (archive != null) {
-                Files.createDirectories(archive);
+                Folders.makeDurable(archive);
             }
             if (stored.isPresent()
                     && stored.get().settings().port() != cluster.plan().port()) {

@@ -15,6 +15,7 @@ import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Seat;
+import larkspur.platform.Folders;
 import larkspur.platform.PrivateFiles;
 import larkspur.platform.StorageFailure;
 import larkspur.storage.FileDisk;
@@ -50,7 +51,7 @@ public final class DataFolder {
     /** Makes it the first folder of a new cluster, and returns that cluster's id. A node may be waiting on it. */
     public static String found(Path folder) throws IOException {
         String id = ClusterId.draw(new SecureRandom());
-        Files.createDirectories(folder.resolve(STORES));
+        Folders.makeDurable(folder.resolve(STORES));
         FileDisk.replace(folder.resolve(ClusterId.FILE), ClusterId.lineOf(id).getBytes(US_ASCII));
         return id;
     }

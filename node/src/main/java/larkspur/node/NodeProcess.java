@@ -26,6 +26,7 @@ import larkspur.intake.v1.LetterCounts;
 import larkspur.node.v1.Welcome;
 import larkspur.pages.Pages;
 import larkspur.platform.Disk;
+import larkspur.platform.Folders;
 import larkspur.platform.MemoryBudget;
 import larkspur.replication.DiskStores;
 import larkspur.replication.Stores;
@@ -74,6 +75,7 @@ final class NodeProcess {
                 settings.dataDir(),
                 "node " + settings.id() + " in " + settings.cluster().founding().fingerprint(),
                 settings.clusterSecret());
+        Folders.makeDurable(settings.dataDir());
     }
 
     /**

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import larkspur.archive.FolderVault;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
@@ -31,6 +33,22 @@ class DataFolderTest {
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(id);
         Files.delete(folder.resolve("stores"));
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.NONE);
+    }
+
+    /** The operator has made the upper folder, and synced nothing. */
+    @Test
+    void aFoundedFoldersNameAndThoseAboveItAreSynced() throws IOException {
+        Path upper = Files.createDirectory(folder.toRealPath().resolve("upper"));
+        Path syncs = folder.resolve("syncs.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            DataFolder.found(upper.resolve("data"));
+            recording.dump(syncs);
+        }
+        assertThat(RecordingFile.readAllEvents(syncs))
+                .map(sync -> Path.of(sync.getString("path")))
+                .contains(folder.toRealPath(), upper, upper.resolve("data"));
     }
 
     @Test
