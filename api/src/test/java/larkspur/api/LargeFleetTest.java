@@ -109,7 +109,9 @@ class LargeFleetTest {
                         .get("matched")
                         .asInt())
                 .isEqualTo(2 * SHARDS);
-        assertThat(rig.took).isLessThan(Duration.ofSeconds(1));
+        // One round counts the letters, and one starts the job.
+        assertThat(rig.cluster.asked).hasSize(2 * SHARDS);
+        assertThat(rig.took.dividedBy(2)).isLessThan(Duration.ofSeconds(1));
 
         rig.cluster.down.addAll(ClusterEndpoints.upTo(500));
         HttpResponse partial = rig.post("/v1/replays", Rig.OPERATOR, "{}");
