@@ -64,6 +64,11 @@ final class Call {
         return abandoned;
     }
 
+    /** See {@link Exchange#whenCallerAnswers}. */
+    void whenCallerAnswers(Runnable task) {
+        exchange.whenCallerAnswers(task);
+    }
+
     Headers headers() {
         return exchange.request().headers();
     }

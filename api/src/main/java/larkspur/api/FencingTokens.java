@@ -26,6 +26,8 @@ final class FencingTokens {
     /** For this long after a refusal a try from before it may still arrive, since TCP goes on sending for a closed socket. */
     private static final Duration STRAGGLING = Duration.ofMinutes(5);
 
+    private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
+
     private record Known(long token, long learnedNanos) {}
 
     private final Loop loop;
@@ -53,7 +55,7 @@ final class FencingTokens {
         Known known = byShard.get(shard);
         Placing placing = new Placing(call, shard, order.setFencingToken(known == null ? 0 : known.token), then);
         if (known != null && loop.nanoTime() - known.learnedNanos < STRAGGLING.toNanos()) {
-            LateWrites.afterHangUps(loop, placing);
+            placing.runIfCallerIsThere();
         } else {
             placing.run();
         }
@@ -65,12 +67,30 @@ final class FencingTokens {
         private final int shard;
         private final PlaceOrder.Builder order;
         private final Consumer<Cluster.Outcome> then;
+        private int doubts;
 
         Placing(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
             this.call = call;
             this.shard = shard;
             this.order = order;
             this.then = then;
+        }
+
+        /** A hang-up may be any distance behind its request, so the caller has to answer. Not every system can tell that. */
+        void runIfCallerIsThere() {
+            doubts = 2;
+            Loop.Timer silence = loop.schedule(LONGEST_ROUND_TRIP, () -> {
+                doubts = Integer.MAX_VALUE;
+                then.accept(Cluster.Undecided.UNAVAILABLE);
+            });
+            Runnable lift = () -> {
+                if (--doubts == 0) {
+                    silence.cancel();
+                    run();
+                }
+            };
+            call.whenCallerAnswers(lift);
+            LateWrites.afterHangUps(loop, lift);
         }
 
         @Override
@@ -90,7 +110,7 @@ final class FencingTokens {
             }
             if (loop.nanoTime() - sentNanos < YOUNG.toNanos()) {
                 order.setFencingToken(reply.getFencingToken());
-                LateWrites.afterHangUps(loop, this);
+                runIfCallerIsThere();
             } else {
                 then.accept(Cluster.Undecided.UNAVAILABLE);
             }

@@ -15,6 +15,7 @@ final class HeldRequest implements Exchange {
     private final Wire.Server server;
     private final HttpRequest request;
     private Runnable onAbandoned = () -> {};
+    private boolean closed;
     private @Nullable HttpResponse response;
 
     HeldRequest(World world, int node, HttpRequest request) {
@@ -31,6 +32,12 @@ final class HeldRequest implements Exchange {
     /** As on a socket, the node learns of it after it has read the request. */
     void hangUp() {
         server.loop().execute(() -> onAbandoned.run());
+    }
+
+    /** Its caller has hung up, but the news of that is still on its way. */
+    HeldRequest fromAClosedSocket() {
+        closed = true;
+        return this;
     }
 
     HttpResponse awaitResponse(Duration atMost) {
@@ -56,6 +63,13 @@ final class HeldRequest implements Exchange {
     @Override
     public void onAbandoned(Runnable task) {
         onAbandoned = task;
+    }
+
+    @Override
+    public void whenCallerAnswers(Runnable task) {
+        if (!closed) {
+            task.run();
+        }
     }
 
     @Override

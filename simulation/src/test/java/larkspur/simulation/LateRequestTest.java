@@ -84,6 +84,18 @@ class LateRequestTest {
     }
 
     @Test
+    void norDoesOneWhoseHangUpIsFarBehindIt() {
+        refuse(order);
+        // The second finds the node with the newest token.
+        for (int late = 0; late < 2; late++) {
+            HeldRequest held = new HeldRequest(world, 0, order).fromAClosedSocket();
+            assertThat(held.arrive().awaitResponse(LONG).text()).contains("unavailable");
+        }
+
+        assertThat(orders()).isZero();
+    }
+
+    @Test
     void aNodeThatWakesDropsARequestWhoseCallerHasGone() {
         node(1).pause();
         new HeldRequest(world, 1, order).arrive().hangUp();

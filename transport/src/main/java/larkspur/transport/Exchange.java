@@ -22,6 +22,14 @@ public interface Exchange {
     /** Sets the one task to run if the caller resets the stream, or closes its side of the connection, before the answer is complete. */
     void onAbandoned(Runnable task);
 
+    /**
+     * Runs the task once the caller has answered something that is sent from now on, and so is still there. It may never. Ask again
+     * only after that.
+     */
+    default void whenCallerAnswers(Runnable task) {
+        task.run();
+    }
+
     /** The caller has shown a valid key or token, so its connection is no longer {@linkplain HttpServer#paceStrangers paced}. */
     default void vouch() {}
 

@@ -8,6 +8,7 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -30,6 +31,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.codec.http2.Http2Settings;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -42,8 +44,11 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     private static final int MAX_PIPELINED = 16;
     private static final long NEVER = Long.MAX_VALUE;
     private static final Pattern SCHEME_AND_HOST = Pattern.compile("^https?://[^/?]*");
+    private static final String START_OF_ANY_ANSWER = "HTTP/1.1 ";
+    private static final Duration ACKNOWLEDGEMENT_POLL = Duration.ofMillis(10);
 
     private final Caller caller;
+    private final Encoder encoder = new Encoder();
     /** In order of arrival. The first is being answered; only the last can be incomplete. */
     private final Queue<Turn> turns = new ArrayDeque<>();
 
@@ -63,7 +68,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
     static Http1ServerConnection install(Caller caller) {
         Http1ServerConnection connection = new Http1ServerConnection(caller);
         caller.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-        caller.channel.pipeline().addLast(connection.new Decoder(), new HttpResponseEncoder(), connection);
+        caller.channel.pipeline().addLast(connection.new Decoder(), connection.encoder, connection);
         return connection;
     }
 
@@ -172,7 +177,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         turns.remove().abandon();
         caller.switchTo(http2);
         caller.channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
-        caller.channel.pipeline().remove(HttpResponseEncoder.class);
+        caller.channel.pipeline().remove(encoder);
         caller.channel.pipeline().addLast(http2).remove(this).remove(Decoder.class);
     }
 
@@ -282,11 +287,36 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         }
     }
 
+    /** Can send the first bytes of the next answer before that is known. */
+    private static final class Encoder extends HttpResponseEncoder {
+        private int bytesAhead;
+
+        /** False if no more of it is known. */
+        boolean sendByteAhead(Channel channel) {
+            if (bytesAhead == START_OF_ANY_ANSWER.length()) {
+                return false;
+            }
+            channel.pipeline()
+                    .context(this)
+                    .write(Unpooled.buffer(1).writeByte(START_OF_ANY_ANSWER.charAt(bytesAhead++)));
+            return true;
+        }
+
+        @Override
+        protected void encodeInitialLine(ByteBuf bytes, io.netty.handler.codec.http.HttpResponse head)
+                throws Exception {
+            super.encodeInitialLine(bytes, head);
+            bytes.skipBytes(bytesAhead);
+            bytesAhead = 0;
+        }
+    }
+
     private final class Turn extends ServerExchange {
         boolean keepAlive;
         boolean chunksAllowed;
         boolean awaitsContinue;
         boolean started;
+        private boolean headWritten;
 
         @Nullable
         Http2Settings upgrade;
@@ -314,6 +344,31 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             } else {
                 upgrade(this, upgrade);
             }
+        }
+
+        /** HTTP/1.1 has no ping, and some proxies take an interim answer for the final one. But a closed socket acknowledges no data. */
+        @Override
+        public void whenCallerAnswers(Runnable task) {
+            if (isUnanswered() && encoder.sendByteAhead(caller.channel)) {
+                caller.outflow.whenSent().addListener(_ -> awaitAcknowledgement(task));
+            }
+        }
+
+        private void awaitAcknowledgement(Runnable task) {
+            caller.server.loop.schedule(ACKNOWLEDGEMENT_POLL, () -> {
+                if (!isUnanswered()) {
+                    return;
+                }
+                if (SendQueue.isEmpty(caller.channel)) {
+                    task.run();
+                } else {
+                    awaitAcknowledgement(task);
+                }
+            });
+        }
+
+        private boolean isUnanswered() {
+            return !headWritten && caller.channel.isOpen();
         }
 
         @Override
@@ -348,6 +403,7 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         }
 
         private void write(HttpMessage head, Headers headers) {
+            headWritten = true;
             keepAlive &= !caller.server.isDraining() || turns.size() > 1;
             headers.forEach(head.headers()::add);
             head.headers().add(DATE, caller.server.date());
