@@ -240,3 +240,7 @@ A model that wrote none of them read the changes from b2bd2cb to 9e041b51, and r
 `LostDiskTest` has been read since, and tightened.
 
 `MembershipIT.ofTwoProcessesOfOneNode…` started its second process on an empty folder, which [is now refused](bug-mistyped-id-stops-a-founder.md) while the first answers. That folder now has the node's `layout`, as a copy would. The assertions are the same.
+
+## A job counts before it starts
+
+The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a second. [A start now takes two rounds](bug-late-start-takes-later-letters.md), so the test requires exactly two, and gives each a second.
