@@ -123,6 +123,7 @@ public record Node(
                 disks::isShort,
                 borrower::relieve,
                 feedAgreement::modeOf);
+        intake.setRetryBudget(settings.retryBudget());
 
         Supplier<Duration> retryBudget = () -> requireNonNull(current.get()).retryBudget();
         Saga saga = new Saga(
@@ -161,6 +162,7 @@ public record Node(
         return new Node(cluster, directory, archive, stores, requests, retryBudget, changed -> {
             current.set(changed);
             intake.setLimits(changed.backlogLimit(), changed.keyWindow());
+            intake.setRetryBudget(changed.retryBudget());
             payment.setCallTimeout(changed.callTimeout());
             warehouse.setCallTimeout(changed.callTimeout());
         });

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.Sale.Order;
+import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,8 @@ import tools.jackson.databind.JsonNode;
 class LostPeersTest {
     /** An election may take this long, and a gate that has closed takes longer to open. */
     private static final double OVERHEAD_LIMIT_SECONDS = 1;
+
+    private static final List<Integer> STEPS = List.of(3, 4, 5);
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
@@ -66,24 +69,43 @@ class LostPeersTest {
 
     @Test
     void anOrderWhoseStepHasNoNodesReadsDelayed() {
-        List<Integer> first = List.of(0, 1, 2);
-        List<Integer> later = List.of(3, 4, 5);
-        Plan plan = Plan.scripted(
-                        Collections.nCopies(6, ""),
-                        1,
-                        1000,
-                        Duration.ofMinutes(15),
-                        Duration.ofSeconds(10),
-                        SimulatedCluster.SMALL,
-                        4)
-                .with(Map.of("intake", first, "payment", later, "stock", later, "shipping", later), List.of());
-        Shop.run(plan, Plant.NONE, shop -> {
-            later.forEach(shop.world.fleet.cluster()::kill);
+        Shop.run(stepsApart(Duration.ofMinutes(15)), Plant.NONE, shop -> {
+            STEPS.forEach(shop.world.fleet.cluster()::kill);
             List<Exchange> waiting = shop.place(3);
             shop.idle(12);
 
             assertThat(shop.read(waiting)).extracting(SeenOrder::getReason).containsOnly("delayed");
-            later.forEach(shop.world.fleet::startIfDead);
+            STEPS.forEach(shop.world.fleet::startIfDead);
         });
+    }
+
+    /** The rounds end after 1, 3, 7 and 15 s at the latest, so a budget of 5 s ends in the third or the fourth. */
+    @Test
+    void anOrderWhoseStepHasNoNodesCountsNoRoundsPastItsBudget() {
+        Shop.run(stepsApart(Duration.ofSeconds(5)), Plant.NONE, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse','match':'tok_'}]");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(1);
+            STEPS.forEach(shop.world.fleet.cluster()::kill);
+            shop.heal();
+            shop.idle(100);
+
+            assertThat(shop.read(order).getAttempt()).isBetween(3, 4);
+            STEPS.forEach(shop.world.fleet::startIfDead);
+        });
+    }
+
+    private static Plan stepsApart(Duration retryBudget) {
+        return Plan.scripted(
+                        Collections.nCopies(6, ""),
+                        1,
+                        1000,
+                        retryBudget,
+                        Duration.ofSeconds(10),
+                        SimulatedCluster.SMALL,
+                        4)
+                .with(
+                        Map.of("intake", List.of(0, 1, 2), "payment", STEPS, "stock", STEPS, "shipping", STEPS),
+                        List.of());
     }
 }

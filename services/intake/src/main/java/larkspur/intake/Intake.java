@@ -49,7 +49,8 @@ import larkspur.rules.v1.Verdict;
 public final class Intake implements Answerer<Request, Reply> {
     public static final String NAME = Steps.service(Step.DONE);
 
-    private final Progress progress = new Progress();
+    private Duration retryBudget = Duration.ofMillis(Long.MAX_VALUE);
+    private final Progress progress = new Progress(() -> retryBudget);
     private final Backlogs backlogs;
     private final Loans loans;
     private final Consumer<Shortage> onShortage;
@@ -89,6 +90,11 @@ public final class Intake implements Answerer<Request, Reply> {
     public void setLimits(long backlogLimit, Duration keyWindow) {
         backlogs.setLimit(backlogLimit);
         this.keyWindow = keyWindow;
+    }
+
+    /** The steps' budget, past which an order counts no attempts that they don't report. */
+    public void setRetryBudget(Duration budget) {
+        retryBudget = budget;
     }
 
     @Override

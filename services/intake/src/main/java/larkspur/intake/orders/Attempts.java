@@ -1,6 +1,7 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.OptionalLong;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.StepDelayed;
@@ -104,20 +105,37 @@ final class Attempts {
 
     /**
      * Once its own call has failed, an order's rounds go by although the gate may allow it no call and no outage clock runs. Returns
-     * the time until one ends with no news, which may be past.
+     * the time until one ends with no news, which may be past. A step gives up at the end of the budget, so one that is silent after
+     * that makes no attempts, and may have no leader.
      */
     static OptionalLong millisUntilSilentRound(Transaction tx, ByteString key, OrderState order) {
         if (!order.isMoving() || order.failingSince == 0) {
             return OptionalLong.empty();
         }
         long roundEnds = Backoff.of(key).nextAttemptAt(settled(tx, key, order).failingMillis);
-        return OptionalLong.of(order.failingSince + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
+        return roundEnds > budgetMillis(tx)
+                ? OptionalLong.empty()
+                : OptionalLong.of(order.failingSince + roundEnds + NEWS_SLACK_MILLIS - tx.elapsedMillis());
     }
 
     static void countSilentRounds(Transaction tx, OrderState order) {
-        order.failingMillis = tx.elapsedMillis() - order.failingSince;
+        order.failingMillis = Math.min(tx.elapsedMillis() - order.failingSince, budgetMillis(tx));
         order.nextAttemptAt = 0;
         countNow(tx, order, clock(tx, countedStep(order)));
+    }
+
+    static void noteBudget(Transaction tx, Duration retryBudget) {
+        if (budgetMillis(tx) != retryBudget.toMillis()) {
+            Tables.TOTALS.set(
+                    tx,
+                    Tables.TOTALS.get(tx).toBuilder()
+                            .setRetryBudgetMillis(retryBudget.toMillis())
+                            .build());
+        }
+    }
+
+    private static long budgetMillis(Transaction tx) {
+        return Tables.TOTALS.get(tx).getRetryBudgetMillis();
     }
 
     /** The clock ticks four times a second, but changes what a reader sees only when it starts, stops or ends a round. */

@@ -1,9 +1,11 @@
 package larkspur.intake.orders;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent;
@@ -63,7 +65,7 @@ public final class Progress {
 
     private final Reactions reactions = new Reactions();
 
-    public Progress() {
+    public Progress(Supplier<Duration> retryBudget) {
         on(PaymentAuthorized.class, Progress::authorized);
         on(StockReserved.class, (order, _) -> reserved(order));
         reactions.on(ShipmentBooked.class, Bookings::booked);
@@ -77,7 +79,10 @@ public final class Progress {
         reactions.on(
                 Undeliverable.class,
                 (work, _) -> Rejections.turnedDown(work, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
-        onFresh(StepDelayed.class, Progress::delayed);
+        onFresh(StepDelayed.class, (order, delay) -> {
+            Attempts.noteBudget(order.tx(), retryBudget.get());
+            delayed(order, delay);
+        });
         reactions.on(StepParked.class, Progress::parked);
         reactions.on(FollowUpParked.class, Progress::followUpParked);
         onFresh(HoldReleased.class, (order, _) -> holdReleased(order));
