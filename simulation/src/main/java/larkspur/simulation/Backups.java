@@ -48,6 +48,7 @@ final class Backups {
     private final Story story;
     private final Fleet fleet;
     private final List<Gap> gaps = new ArrayList<>();
+    private final List<Exchange> jobsInCopies = new ArrayList<>();
 
     Backups(Simulation simulation, Story story, Fleet fleet) {
         this.simulation = simulation;
@@ -57,6 +58,12 @@ final class Backups {
 
     Copy take() {
         story.tell("all disks are copied");
+        for (long job = fleet.leaders().runningReplays(); job > 0; job--) {
+            jobsInCopies.add(Exchange.newBuilder()
+                    .setSentMicros(story.micros())
+                    .setAnsweredMicros(story.micros())
+                    .build());
+        }
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>();
         fleet.inService()
                 .forEach(node -> disks.put(node, fleet.cluster().disk(node).backUp()));
@@ -90,6 +97,11 @@ final class Backups {
                     return new Cut(earlier, gaps.get(restore).untilMicros);
                 })
                 .toList();
+    }
+
+    /** The bulk replays that were running at a copy, as if sent then. A restore forgets which orders they took afterwards. */
+    List<Exchange> jobsInCopies() {
+        return jobsInCopies;
     }
 
     boolean hasRestored() {

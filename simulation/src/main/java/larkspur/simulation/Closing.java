@@ -172,14 +172,14 @@ final class Closing {
                 .judge(Stream.concat(world.clients.history().stream(), audit.stream())
                         .toList()));
         Evidence evidence = new Evidence(history, audit, calls);
-        Excuses excuses = new Excuses(world.backups, world.clients.acceptedReplays());
+        List<Exchange> replays = Stream.concat(
+                        world.clients.acceptedReplays().stream(), world.backups.jobsInCopies().stream())
+                .toList();
+        Excuses excuses = new Excuses(world.backups, replays);
         long share = world.plan.backlogLimit() / world.plan.shards();
         for (Backups.Cut cut : world.backups.cuts()) {
             failures.addAll(cut.of(world.clients.history(), world.providers.calls())
-                    .judgeUnfinished(
-                            terms(share),
-                            new Excuses(cut.earlier(), world.clients.acceptedReplays())::covers,
-                            world.story));
+                    .judgeUnfinished(terms(share), new Excuses(cut.earlier(), replays)::covers, world.story));
         }
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();

@@ -17,7 +17,10 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import larkspur.directory.Directory;
 import larkspur.events.OrderRef;
+import larkspur.intake.v1.Job;
+import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.Verb;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -91,7 +94,7 @@ final class Leaders {
     }
 
     /** The same stores, which now report each term that they serve. */
-    Stores watch(SimulatedProcess process, Stores stores) {
+    Stores watch(SimulatedProcess process, Stores stores, Runnable onColdStart) {
         return new TappedStores(stores) {
             @Override
             public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
@@ -104,6 +107,9 @@ final class Leaders {
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
                     story.count("terms served", 1);
+                    if (store.isColdStart()) {
+                        onColdStart.run();
+                    }
                     cues.happened(Cues.Moment.BEGAN_TO_LEAD, process.node());
                     return term;
                 });
@@ -187,6 +193,22 @@ final class Leaders {
             scan(term, "intake", 'o', (key, _) -> orders.add(new OrderRef(key.substring(1)).stamp()));
             return keys.stream().allMatch(orders::remove) && (archiving || orders.isEmpty());
         });
+    }
+
+    /** How many bulk replays some shard's leader is still working through. */
+    long runningReplays() {
+        return IntStream.range(0, plan.shards())
+                .mapToObj(shard -> newest.get(plan.groupOf("intake", shard)))
+                .filter(term -> term != null && term.isServing())
+                .map(term -> term.store.get(firstByte("intake", 'j')))
+                .filter(Objects::nonNull)
+                .flatMap(book -> Bytes.decode(JobBook.parser(), book).getEntriesList().stream())
+                .map(JobBook.Entry::getJob)
+                .filter(job ->
+                        job.getState() == Job.State.RUNNING && job.getSpec().getVerb() == Verb.REPLAY)
+                .map(job -> job.getSpec().getId())
+                .distinct()
+                .count();
     }
 
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */
