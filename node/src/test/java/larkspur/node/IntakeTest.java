@@ -121,6 +121,31 @@ class IntakeTest {
         assertThat(bench.read(order)).isEqualTo(finished);
     }
 
+    /** A restore would bring back the order as it was before the news, and a finished order's version does not leap. */
+    @Test
+    void aFinishedOrderIsNotChangedByNewsThatWasOvertaken() {
+        Order order = bench.place("key");
+        bench.payment.answer("authorized");
+        Sent reserve = bench.stock.calls.removeFirst();
+        bench.stock
+                .caller()
+                .onVerdict(
+                        bench.stock,
+                        reserve.subject(),
+                        reserve.call(),
+                        Verdict.newBuilder().setResult("reserved").build());
+        Envelope overtaken = bench.intake.waitingSenders().getFirst().remove();
+        bench.shipping.answer("booked");
+        bench.payment.answer("captured");
+        Order finished = bench.read(order);
+        bench.intake.hear(overtaken);
+
+        assertThat(bench.read(order)).isEqualTo(finished);
+        assertThat(finished.getHistoryList())
+                .extracting(entry -> entry.getOutcome().name())
+                .containsExactly("AUTHORIZED", "RESERVED", "BOOKED", "CAPTURED");
+    }
+
     @Test
     void aVersionLeapsAtAColdStartThoughTheClockWasAheadAtTheLastOne() {
         Order order = bench.place("key");

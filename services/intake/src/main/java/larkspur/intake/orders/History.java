@@ -39,6 +39,25 @@ final class History {
                 entry(step, outcome, index < history.length ? timeOf(history[index]) : notBeforeLast(history, at)));
     }
 
+    /** Adds the successes that a later step's outcome implies, if their own news has not come. */
+    static void complete(OrderState order) {
+        if ((has(order, Outcome.BOOKED) || has(order, Outcome.UNDELIVERABLE)) && !has(order, Outcome.RESERVED)) {
+            stepEnded(order, Step.STOCK, Outcome.RESERVED, 0);
+        }
+        if ((has(order, Outcome.RESERVED) || has(order, Outcome.OUT_OF_STOCK)) && !has(order, Outcome.AUTHORIZED)) {
+            stepEnded(order, Step.PAYMENT, Outcome.AUTHORIZED, 0);
+        }
+    }
+
+    private static boolean has(OrderState order, Outcome outcome) {
+        for (long entry : order.history) {
+            if (outcomeOf(entry) == outcome) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     static void add(OrderState order, Step step, Outcome outcome, long at) {
         long[] history =
                 with(order.history, order.history.length, entry(step, outcome, notBeforeLast(order.history, at)));

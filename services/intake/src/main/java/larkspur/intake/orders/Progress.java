@@ -66,8 +66,8 @@ public final class Progress {
     private final Reactions reactions = new Reactions();
 
     public Progress(Supplier<Duration> retryBudget) {
-        on(PaymentAuthorized.class, Progress::authorized);
-        on(StockReserved.class, (order, _) -> reserved(order));
+        untilSettled(PaymentAuthorized.class, Progress::authorized);
+        untilSettled(StockReserved.class, (order, _) -> reserved(order));
         reactions.on(ShipmentBooked.class, Bookings::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
@@ -133,6 +133,15 @@ public final class Progress {
 
     private <E extends OrderEvent> void on(Class<E> type, BiConsumer<StoredOrder, E> handler) {
         reactions.on(type, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.subject()), event));
+    }
+
+    /** For news that later steps can overtake. A settled order never changes, since no restore would give it a higher version. */
+    private <E extends OrderEvent> void untilSettled(Class<E> type, BiConsumer<StoredOrder, E> handler) {
+        on(type, (order, event) -> {
+            if (!order.state().isSettled()) {
+                handler.accept(order, event);
+            }
+        });
     }
 
     /** For news that a replay makes stale. A reversal from before one, say, tells nothing of the call that the replay makes. */

@@ -158,6 +158,9 @@ public final class StoredOrder {
         // An old copy of a replaying order may predate its cancellation, and a renewal would then revive it.
         state.mayRenew &= state.changedIn == tx.incarnation();
         change.accept(state);
+        if (!wasSettled && state.isSettled()) {
+            History.complete(state);
+        }
         // A finished order is not looked at after a restore, so a version that showed nothing new would be seen to
         // fall.
         boolean shows = !wasSettled || state.history.length != entries;
