@@ -12,7 +12,8 @@
  * that was ever committed. Nobody remembers a commit index. A node without a replica is one with an empty log and a closed
  * gate. One disk is lost at a time, with the map on it: until its node has reached its floor, or has learned that it is out.
  *
- * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed.
+ * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DLAST_WORD adds the rule of that name in
+ * start-gate.pml, which StartGate.java does not have, for one orderly stop.
  */
 #ifndef N
 #define N 3
@@ -83,6 +84,14 @@ byte newest[N], witnesses[N], answered[N], highestTerm[N], reports[N * N], repor
 /* History, which no node can read. */
 byte committed, committedBy[TERMS + 1], lostDisk = NOBODY, changes, writes, losses, deletions, news, pauses;
 
+#ifdef LAST_WORD
+/* Who has left a last word with whom, and its term, log and committed membership. */
+byte stops, wordOf = NOBODY, wordAt = NOBODY, wordTerm, wordLog, wordKnown;
+#define dropWordIf(condition) if :: condition -> wordOf = NOBODY; wordAt = NOBODY; wordTerm = 0; wordLog = 0; wordKnown = 0 :: else fi;
+#else
+#define dropWordIf(condition)
+#endif
+
 bool isOver;
 byte a, b, p;
 hidden byte i, j, k, set, required, missing, recorded, holders, opened, winners;
@@ -127,7 +136,7 @@ inline forgetAnswers(x) {
 
 inline follow(x) { role[x] = FOLLOWER; votes[x] = 0; commitOf[x] = 0; for (i : 0 .. N - 1) { match(x, i) = 0 } }
 
-inline restart(x) { follow(x); open[x] = false; pastFloor[x] = false; voted[x] = false; forgetAnswers(x) }
+inline restart(x) { dropWordIf(wordAt == x) follow(x); open[x] = false; pastFloor[x] = false; voted[x] = false; forgetAnswers(x) }
 
 inline latchFloor(x) {
   reckon(x);
@@ -138,6 +147,7 @@ inline latchFloor(x) {
 }
 
 inline ask(x, peer) {
+  dropWordIf(wordOf == x && wordAt == peer)
 #ifdef NO_VOTERS_ONLY_FLOOR
   j = logs[peer];
 #else
@@ -312,6 +322,23 @@ active proctype group() {
               d_step { ask(a, b); findRequired(a); p = missing }
               if :: p != 0 && pauses < PAUSES -> pauses++; break :: true fi
          od
+#ifdef LAST_WORD
+    :: stops == 0 && pastFloor[a] -> anyNode(b);
+         d_step {
+           if
+           :: b != a && has(votersOf(a), b) && open[b] ->
+                stops++; wordOf = a; wordAt = b; wordTerm = term[a]; wordLog = logs[a]; wordKnown = known[a]; restart(a)
+           :: else
+           fi
+         }
+    /* The word stands in for the answers of all but its keeper. */
+    :: wordOf == a && !open[a] && answered[a] == 0 ->
+         d_step {
+           b = wordAt; newest[a] = max(newest[a], wordKnown); highestTerm[a] = wordTerm;
+           for (i : 0 .. N - 1) { report(a, i) = (i == a || i == b -> 0 : wordLog) }
+           ask(a, b); openGate(a)
+         }
+#endif
     :: witnesses[a] != 0 -> anyOf(witnesses[a], b); d_step { ask(a, b); latchFloor(a) }
 
     :: news < NEWS -> anyCommittedMembership(); d_step { if :: p > map[a] -> news++; map[a] = p; latchFloor(a) :: else fi }

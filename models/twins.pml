@@ -14,7 +14,8 @@
  * number is the better log. Nodes 1 and 2 keep their logs and pass their own gates in one step, since start-gate.pml has
  * the rest. Members don't change.
  *
- * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed.
+ * Each -DNO_... takes out one part of the rule. check.sh shows that each part is needed. -DLAST_WORD adds the rule of that name in
+ * start-gate.pml, which StartGate.java does not have.
  */
 #ifndef TERMS
 #define TERMS 2
@@ -42,6 +43,12 @@ bool voted[4], open[4];
 
 /* At nodes 1 and 2: the latest epoch of node 0, the process that holds their ticket, and the one whose ticket they hold. */
 byte admitted[3], hears[3], heardBy[3];
+
+#ifdef LAST_WORD
+/* The peer that has node 0's last word, or 0. */
+byte wordAt, wordTerm, wordLog;
+#define dropWord() wordAt = 0; wordTerm = 0; wordLog = 0
+#endif
 
 typedef Message { mtype kind; byte from; byte to; byte number; byte body }
 Message late, sent;
@@ -103,7 +110,17 @@ inline handleAsk() {
             highestTerm[sent.from] = max(highestTerm[sent.from], term[sent.to]);
             floor[sent.from] = max(floor[sent.from], logs[sent.to])
        :: else
+       fi;
+#ifdef LAST_WORD
+       if
+       :: wordAt == sent.to && isCurrent && !open[sent.from] ->
+            answered[sent.from] = 3;
+            highestTerm[sent.from] = max(highestTerm[sent.from], wordTerm);
+            floor[sent.from] = max(floor[sent.from], wordLog);
+            dropWord()
+       :: else -> if :: wordAt == sent.to -> dropWord() :: else fi
        fi
+#endif
   fi
 }
 
@@ -188,6 +205,9 @@ inline anyPeer() {
 inline restartPeer() {
   restarts++; role[a] = FOLLOWER; voted[a] = true; hears[a] = NOBODY; heardBy[a] = NOBODY;
   if :: late.to == a -> clear(late) :: else fi;
+#ifdef LAST_WORD
+  if :: wordAt == a -> dropWord() :: else fi;
+#endif
 #ifdef NO_DISK
   admitted[a] = 0;
 #endif
@@ -236,6 +256,16 @@ active proctype group() {
          d_step {
            if
            :: admitted[b] > epoch[a] && epochAbove(a, admitted[b]) <= EPOCHS -> closeGate(a, epochAbove(a, admitted[b]))
+           :: else
+           fi
+         }
+#endif
+#ifdef LAST_WORD
+    /* An orderly stop, and a start on the same disk. */
+    :: isTwin(a) && open[a] && floor[a] == 0 && epoch[a] + 2 <= EPOCHS -> anyPeer();
+         d_step {
+           if
+           :: holdsTicket(a, b) -> wordAt = b; wordTerm = term[a]; wordLog = logs[a]; closeGate(a, epoch[a] + 2)
            :: else
            fi
          }
