@@ -7,8 +7,11 @@ and so did 15 of 48 older ones, whose merged index had gone the same way.
 
 **Cause.** A second node had to find the archive's label, but only once. A copy has that label, and orders were released on the writer's own read-back.
 
-**Fix.** Before a batch counts, another of the shard's nodes must find its index in its own archive (`Witnesses`). Two nodes that share one copy still pass, as two nodes that share the archive do.
+**Fix.** Before a batch counts, another of the shard's nodes must find its index in its own archive (`Witnesses`).
+
+**Two nodes that shared one copy** were each other's witness, as a model tester of this fix saw by reading. On real processes 86 of 135 orders then read 503. A node that has the label and lacks the index now says so, and the batch then does not count. One that says nothing for 5 s is passed over, so a copy
+that all running nodes of a shard share is still taken for the archive: nothing tells it from one that has been moved. `norOneThatTwoNodesShare` shows it, and `aNodeThatSawACopyHoldsNothingUpOnceItIsDown` guards the wait.
 
 **Test.** `ArchiveTest.norDoesACopyOfTheArchiveThatHasItsLabel`.
 
-**Cost.** Two reads of one byte and a round trip for each batch, and a new kind of message. Nothing is archived while neither peer can read the archive. A batch that nobody finds within a minute leaves its two files behind.
+**Cost.** Two reads of one byte and a round trip for each batch, and a new kind of message. Nothing is archived while neither peer can read the archive, or while any of the shard's nodes sees a copy. A batch that nobody finds within a minute leaves its two files behind.

@@ -183,8 +183,8 @@ final class Archivist {
                 if (found) {
                     shelve(written.shelve);
                 } else {
-                    errands.complain("no other node finds what this one has written to " + setup.vault()
-                            + ". It may be a copy of the archive, or their archive may be down");
+                    errands.complain("other nodes don't find what this one has written to " + setup.vault()
+                            + ". Some node may see a copy of the archive, or their archive may be down");
                     giveUp();
                 }
             });

@@ -70,8 +70,15 @@ final class Vaults {
 
     /** As {@link Trouble#UNMOUNTED}, but under the mount point lies the archive as it is now. */
     void showCopy(int node) {
-        mountPoints.put(node, new HashMap<>(shared));
-        begin(node, Trouble.UNMOUNTED);
+        showOneCopy(List.of(node));
+    }
+
+    void showOneCopy(List<Integer> nodes) {
+        Map<String, byte[]> copy = new HashMap<>(shared);
+        for (int node : nodes) {
+            mountPoints.put(node, copy);
+            begin(node, Trouble.UNMOUNTED);
+        }
     }
 
     void end(int node) {

@@ -298,6 +298,34 @@ class ArchiveTest {
     }
 
     @Test
+    void norOneThatTwoNodesShare() {
+        withArchivedOrder((shop, _) -> {
+            List<Integer> astray = List.of(0, 1);
+            shop.world.vaults.showOneCopy(astray);
+            int sold = shop.sell(1).size();
+            shop.idle(90);
+            assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
+
+            astray.forEach(shop.world.vaults::end);
+            awaitOrdersOnNodes(shop, 0);
+        });
+    }
+
+    @Test
+    void aNodeThatSawACopyHoldsNothingUpOnceItIsDown() {
+        withArchivedOrder((shop, _) -> {
+            shop.world.vaults.showCopy(2);
+            shop.sell(1);
+            shop.idle(20);
+            shop.world.fleet.cluster().kill(2);
+            awaitOrdersOnNodes(shop, 0);
+
+            shop.world.vaults.end(2);
+            shop.world.fleet.cluster().start(2);
+        });
+    }
+
+    @Test
     void anyReplicasFillingDiskSendsOrdersEarly() {
         Shop.run(shop -> {
             archiveAfter(shop, Optional.of(Duration.ofDays(7)));
