@@ -206,7 +206,7 @@ final class Merger {
                 SortedFile merged = files.write(oldest, writer -> merge(inputs, oldest, writer));
                 // A smaller merge may have been done in place of the one that is still put off.
                 putOff.compareAndSet(oldest, false);
-                if (whole) {
+                if (oldest) {
                     underestimateBytes = 0;
                 }
                 return merged;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -113,14 +114,7 @@ class MergesTest {
         merges = new Merges(heldUp::add, Runnable::run, _ -> true);
         SortedEngine engine = new SortedEngine(disk, merges);
         try (Database database = open(disk)) {
-            insert(database, 500, 10 * KIB);
-            for (int time = 0; time < 4; time++) {
-                write(database, Stream.of(new Effect(Effect.Kind.DELETE_RANGE, key(0), key(100).toByteString())));
-            }
-            disk.setCapacity(disk.usedBytes() + 3000 * KIB);
-            assertThat(engine.roomForMerges(disk.spareBytes(ROWS)).dueBytes()).isPositive();
-            heldUp.remove().run();
-            assertThat(files()).isEqualTo(5);
+            failAMergeThatSeemsToFit(database);
             assertThat(engine.roomForMerges(disk.spareBytes(ROWS))).isEqualTo(MergeRoom.NONE);
 
             disk.setCapacity(disk.usedBytes() + 6000 * KIB);
@@ -129,6 +123,44 @@ class MergesTest {
             assertThat(files()).isEqualTo(1);
             assertRowsFrom(database, 100);
         }
+    }
+
+    /** The estimate's error goes with the files, even if a checkpoint comes just as their merge begins. */
+    @Test
+    void andCountsAsFittingAgainOnceThoseFilesHaveBeenMerged() {
+        Queue<Runnable> whileChoosing = new ArrayDeque<>();
+        merges = new Merges(heldUp::add, Runnable::run, _ -> {
+            Optional.ofNullable(whileChoosing.poll()).ifPresent(Runnable::run);
+            return true;
+        });
+        try (Database database = open(disk)) {
+            failAMergeThatSeemsToFit(database);
+            disk.setCapacity(disk.usedBytes() + 6000 * KIB);
+            database.retryMerges();
+            whileChoosing.add(() -> insert(database, 1, 10));
+            heldUp.remove().run();
+            assertThat(files()).isEqualTo(2);
+
+            delete(database, 100, 400);
+            disk.setCapacity((disk.usedBytes() + 1500 * KIB) * 10 / 9);
+            heldUp.remove().run();
+            assertThat(files()).isEqualTo(1);
+            assertRowsFrom(database, 400);
+        }
+    }
+
+    private void failAMergeThatSeemsToFit(Database database) {
+        insert(database, 500, 10 * KIB);
+        for (int time = 0; time < 4; time++) {
+            write(database, Stream.of(new Effect(Effect.Kind.DELETE_RANGE, key(0), key(100).toByteString())));
+        }
+        disk.setCapacity(disk.usedBytes() + 3000 * KIB);
+        assertThat(new SortedEngine(disk, merges)
+                        .roomForMerges(disk.spareBytes(ROWS))
+                        .dueBytes())
+                .isPositive();
+        heldUp.remove().run();
+        assertThat(files()).isEqualTo(5);
     }
 
     @Test
