@@ -27,6 +27,9 @@ final class DiskRoom {
     /** With this much free, even a disk that is more than half full is not filling. */
     private static final long AMPLE_BYTES = 32L << 30;
 
+    /** More than others write between two looks at one disk. */
+    private static final long SAME_ROOM_BYTES = 64 << 20;
+
     private static final int LOGS_IN_A_DISK = 8;
     private static final int FEWEST_SEGMENTS = 8;
     private static final int MIB = 1 << 20;
@@ -117,7 +120,14 @@ final class DiskRoom {
                 full.recentRowsBytes(),
                 full.checkpointAge(),
                 full.chunkBytes(),
-                full.snapshotBytesPerSecond());
+                full.snapshotBytesPerSecond(),
+                isLogApart());
+    }
+
+    /** Two file systems may draw on one pool, and then have the same room. A stated limit is for both. */
+    private boolean isLogApart() {
+        long gapBytes = disks.apply(folder.resolve(LOG)).freeBytes - disks.apply(folder.resolve(STORES)).freeBytes;
+        return limitBytes == Long.MAX_VALUE && Math.abs(gapBytes) > SAME_ROOM_BYTES;
     }
 
     private Space ofRows() {

@@ -66,6 +66,22 @@ class DiskRoomTest {
     }
 
     @Test
+    void theLogIsApartOnlyIfItSharesNeitherAPoolNorALimitWithTheRows() {
+        Space rows = new Space(100L << 30, 50L << 30);
+        assertThat(isLogApart(OptionalLong.empty(), rows, new Space(10L << 30, 9L << 30)))
+                .isTrue();
+        assertThat(isLogApart(OptionalLong.empty(), rows, new Space(51L << 30, 50L << 30)))
+                .isFalse();
+        assertThat(isLogApart(LIMIT, rows, new Space(10L << 30, 9L << 30))).isFalse();
+    }
+
+    private boolean isLogApart(OptionalLong limit, Space rows, Space log) {
+        return new DiskRoom(root, limit, path -> path.endsWith("stores") ? rows : log)
+                .limits()
+                .logIsApart();
+    }
+
+    @Test
     void aStatedLimitDoesNotHideThatTheRealDiskIsShort() {
         assertThat(new DiskRoom(root, LIMIT, _ -> new Space(100L << 30, 200 * MIB)).isShort())
                 .isTrue();

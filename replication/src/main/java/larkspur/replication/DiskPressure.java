@@ -27,6 +27,7 @@ final class DiskPressure {
     private final Pulse pulse;
     private final SharedLog log;
     private final long marginBytes;
+    private final boolean logIsApart;
     private Room room = Room.ROOM_ENOUGH;
     private boolean mergeNeedsTheLogsRoom;
     private long bytesForAPulse = Long.MAX_VALUE;
@@ -37,6 +38,7 @@ final class DiskPressure {
         this.log = log;
         this.machine = machine;
         this.pulse = pulse;
+        this.logIsApart = limits.logIsApart();
         this.marginBytes = (long) limits.segmentBytes() * limits.keptSegments() / MARGINS_IN_A_LOG;
     }
 
@@ -56,7 +58,7 @@ final class DiskPressure {
 
     /** What must be left beside a new store, or the node would be short after its next few writes. */
     long headroomBytes() {
-        return log.unallocatedBytes() + marginBytes;
+        return (logIsApart ? 0 : log.unallocatedBytes()) + marginBytes;
     }
 
     boolean stallsWrites() {

@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param checkpointAge how long an applied entry may wait for a checkpoint
  * @param chunkBytes the size of a snapshot's chunks. From 512 KiB on, the collector gives each copy a region of its own
  * @param snapshotBytesPerSecond how fast the node sends snapshots, to all peers together
+ * @param logIsApart whether the log is known to take none of the rows' room
  */
 public record Limits(
         int segmentBytes,
@@ -17,7 +18,8 @@ public record Limits(
         long recentRowsBytes,
         Duration checkpointAge,
         int chunkBytes,
-        long snapshotBytesPerSecond) {
+        long snapshotBytesPerSecond,
+        boolean logIsApart) {
     public static final Limits PRODUCTION =
             new Limits(32 << 20, 32, 128 << 20, Duration.ofSeconds(60), 480 << 10, 48 << 20);
 
@@ -25,5 +27,15 @@ public record Limits(
         if (keptSegments < 3) {
             throw new IllegalArgumentException("The log needs at least 3 segments, not " + keptSegments);
         }
+    }
+
+    public Limits(
+            int segmentBytes,
+            int keptSegments,
+            long recentRowsBytes,
+            Duration checkpointAge,
+            int chunkBytes,
+            long snapshotBytesPerSecond) {
+        this(segmentBytes, keptSegments, recentRowsBytes, checkpointAge, chunkBytes, snapshotBytesPerSecond, false);
     }
 }

@@ -30,7 +30,6 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog of large orders on disks that have less room than finishing it writes, with the real engine's files and merges. */
 class FullDiskTest {
@@ -224,9 +223,6 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A joiner can end about 1 MB short of the room to merge",
-            withExceptions = AssertionError.class)
     void norOneThatLeavesItShortOfTheRoomToMerge() {
         joinOnASmallDisk(shop -> freeBytes(shop, JOINER));
     }
@@ -241,6 +237,24 @@ class FullDiskTest {
             assertThat(disk(shop, JOINER).usedBytes()).isGreaterThan(4 * MIB);
             disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
             shop.heal();
+        });
+    }
+
+    /** The joiner has room for its stores, but not also for the whole log. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatALogHasYetToTakeCountsOnlyIfItIsOnTheSameDisk(boolean logIsApart) {
+        Limits longLog = new Limits(512 << 10, 96, 128 << 20, Duration.ofSeconds(2), 64 << 10, 8 << 20, logIsApart);
+        Duration patience = Duration.ofSeconds(10);
+        Shop.run(Plan.scripted(List.of("", "", ""), 3, 10_000, patience, patience, longLog, 4000), realEngine, shop -> {
+            // A shorter history would come from the log, and not as a snapshot.
+            shop.sell(15);
+            disk(shop, JOINER).setCapacity(64 * MIB);
+            shop.world.caretaker.addLike(shop.world.fleet.profile(0));
+            shop.idle(30);
+            assertThat(shop.world.fleet.cluster().stores(JOINER).refusesNewStores())
+                    .isEqualTo(!logIsApart);
+            disk(shop, JOINER).setCapacity(Long.MAX_VALUE);
         });
     }
 

@@ -182,7 +182,7 @@ public final class GroupLog {
 
     /** How many full segments only a new checkpoint of this group can free. */
     public long pinnedSegments() {
-        return Math.max(0, shared.current().number() - oldestSegmentNeeded());
+        return shared.filledSince(oldestSegmentNeeded());
     }
 
     /** The size of the entries that no checkpoint covers. */

@@ -155,7 +155,7 @@ public final class SharedLog implements AutoCloseable {
      */
     public void shrink(Predicate<String> isStalled) {
         sparePutOff = false;
-        if (segments.size() <= wantedSegments()) {
+        if (takenSegments() <= wantedSegments()) {
             return;
         }
         long oldest = segments.getFirst().number();
@@ -239,7 +239,7 @@ public final class SharedLog implements AutoCloseable {
                 * Math.max(
                         0,
                         keptSegments
-                                - segments.size()
+                                - takenSegments()
                                 - disk.list(SpareSegments.FOLDER).size());
     }
 
@@ -258,6 +258,28 @@ public final class SharedLog implements AutoCloseable {
         });
     }
 
+    /** Its size on the disk, in segments. */
+    private int takenSegments() {
+        return segments.stream()
+                .mapToInt(segment -> inSegments(segment.sizeBytes()))
+                .sum();
+    }
+
+    /** What has been written to the full segments from that one on, in segments. */
+    long filledSince(long number) {
+        return segments.reversed().stream()
+                .skip(1)
+                .takeWhile(segment -> segment.number() >= number)
+                .mapToLong(segment -> inSegments(segment.end()))
+                .sum();
+    }
+
+    /** A segment grows with a large frame or a late spare, or is left from a larger log. It then counts as several. */
+    private int inSegments(int bytes) {
+        // Its last frame is padded to a page.
+        return Math.max(1, Math.round((float) (bytes - Segment.PAGE_BYTES) / segmentBytes));
+    }
+
     private int wantedSegments() {
         if (squeezed) {
             return FEWEST_SEGMENTS;
@@ -268,7 +290,7 @@ public final class SharedLog implements AutoCloseable {
     /** Takes the oldest segments out of the log, until so many are left or one is still needed. */
     private List<Segment> takeCovered(int left) {
         List<Segment> obsolete = new ArrayList<>();
-        while (segments.size() > left && isCovered(segments.getFirst())) {
+        while (segments.size() >= FEWEST_SEGMENTS && takenSegments() > left && isCovered(segments.getFirst())) {
             Segment oldest = segments.removeFirst();
             groups.values().forEach(group -> group.forget(oldest));
             obsolete.add(oldest);
@@ -290,7 +312,8 @@ public final class SharedLog implements AutoCloseable {
     }
 
     private Optional<Segment> recycle(List<Segment> obsolete, long number) {
-        if (obsolete.isEmpty()) {
+        if (obsolete.isEmpty() || inSegments(obsolete.getLast().sizeBytes()) > 1) {
+            delete(obsolete);
             return allocate(number);
         }
         Segment reused = obsolete.removeLast();

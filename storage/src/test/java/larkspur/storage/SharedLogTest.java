@@ -250,6 +250,28 @@ class SharedLogTest {
     }
 
     @Test
+    void aSegmentThatHasOutgrownItsSizeCountsForThatAndIsNotReused() {
+        append("a", 1);
+        log.group("a").append(new Position(1, 2), text("x".repeat(10 * SEGMENT_BYTES)), 1);
+        log.sync();
+        assertThat(log.group("a").pinnedSegments()).isBetween(9L, 11L);
+        assertThat(log.unallocatedBytes()).isZero();
+
+        for (int round = 0; round < 10; round++) {
+            log.group("a").checkpointed(log.group("a").lastIndex());
+            append("a", 8);
+        }
+        for (long number : Segment.numbers(disk)) {
+            try (Disk.File file = disk.open(Segment.path(number))) {
+                assertThat(file.size()).isLessThanOrEqualTo(2 * SEGMENT_BYTES);
+            }
+        }
+        restart();
+        assertThat(log.damage()).isEmpty();
+        assertThat(log.group("a").lastIndex()).isEqualTo(82);
+    }
+
+    @Test
     void growsIntoSparesAndThenRecycles() {
         log.close();
         disk.delete(Segment.FOLDER);
