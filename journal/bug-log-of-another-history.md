@@ -17,8 +17,7 @@ number is refused beside a folder that names none. A start without both mounts i
 refused as well, or a start before its mount would change the number and shut the real rows out. `DamagedCopiesTest.norOnStoresOfAnotherHistory` shows both.
 
 **What the fix broke.** That tester also showed that a log which loses its end after an orderly stop loses its last number, and is refused where it used to be mended. A segment that was cut short now counts as damage at the end
-(`aLogThatIsCutShortAfterAnOrderlyStopIsMadeGoodByThePeers`). Last pages that read as zeros or noise are still refused, and `soIsOneWhoseLastPageReadsAsZeros` is expected to fail. Such a log is byte for byte a copy that was taken just before the stop, or one with a torn
-write, and accepting those lost orders. A second copy of the number a page further on would cover one bad page, and was not tried for lack of time.
+(`aLogThatIsCutShortAfterAnOrderlyStopIsMadeGoodByThePeers`). Last pages that read as zeros or noise [took a further fix](bug-log-loses-its-end-after-a-stop.md).
 
 **Not covered.** A log whose last segment is damaged or missing may have lost its number, so beside a folder that names one it passes. So does a copy that was taken while the node ran, if the node then crashed. Either counts as an old disk.
 

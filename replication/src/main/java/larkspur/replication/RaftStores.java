@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,6 +23,7 @@ import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
 import larkspur.storage.Corruption;
 import larkspur.storage.LogId;
+import larkspur.storage.Position;
 import larkspur.storage.Rows;
 import larkspur.storage.SharedLog;
 import larkspur.storage.StoreFolder;
@@ -67,11 +69,11 @@ public final class RaftStores implements Stores {
         host = new Host(machine, limits, log);
         logId = new LogId(machine.disk(), log);
         unopened = new HashSet<>(StoreFolder.stores(machine.disk()));
+        logDamage = log.damage().or(logId::lostEnd);
         whyNotThisLog().ifPresent(reason -> {
             log.close();
             throw new Corruption(reason);
         });
-        logDamage = log.damage();
         logDamage.ifPresent(damage -> LOG.error("{}. What it held must come from peers", damage.getMessage()));
         unopened.addAll(log.groupsWithEntries());
         StoreFolder.inspectAfterDamage(machine.disk(), machine.engine());
@@ -95,7 +97,31 @@ public final class RaftStores implements Stores {
                 .map(file ->
                         "The log was last used with another data folder or other stores, and may be another cluster's. Nothing has been deleted."
                                 + " Mount their disks or put them back, or empty the whole folder once the peers are ready. Only if they are lost, this log is"
-                                + " surely this node's latest, and no peer has a copy, create the empty file " + file);
+                                + " surely this node's latest, and no peer has a copy, create the empty file " + file)
+                .or(this::whyNotForAnUpgrade);
+    }
+
+    /** An earlier release has noted nothing that ties its rows to its log. All that shows is whether the two meet. */
+    private Optional<String> whyNotForAnUpgrade() {
+        boolean noRows = unopened.isEmpty() && !host.log.groupsWithEntries().isEmpty();
+        return logId.firstFile()
+                .filter(_ -> logDamage.isEmpty() && (noRows || unopened.stream().anyMatch(this::missesItsLog)))
+                .map(file ->
+                        "The log does not go on from the rows, so one of them may be missing, an old copy or another cluster's. Nothing has been deleted."
+                                + " Mount the disks of log/ and stores/, or empty the whole folder once the peers are ready. Only if both are surely this"
+                                + " node's latest, and no peer has a copy, create the empty file " + file);
+    }
+
+    private boolean missesItsLog(String store) {
+        StoreFolder folder = folderOf(store);
+        Position checkpoint = folder.lastCheckpoint();
+        return folder.epochs().isEmpty()
+                && checkpoint.index() > 0
+                && !host.log.group(store).holds(checkpoint);
+    }
+
+    private StoreFolder folderOf(String store) {
+        return new StoreFolder(host.machine.disk(), host.machine.engine(), store);
     }
 
     /**
@@ -103,7 +129,7 @@ public final class RaftStores implements Stores {
      * the rows only if it is damaged, a snapshot had just been installed, or the folder is a copy of a running node's.
      */
     private boolean lacksItsLog(String store) {
-        StoreFolder folder = new StoreFolder(host.machine.disk(), host.machine.engine(), store);
+        StoreFolder folder = folderOf(store);
         List<Long> noted = folder.epochs();
         long logged = Epochs.latest(host.log, store, host.machine.node());
         long lastIndex = host.log.group(store).lastIndex();
@@ -112,7 +138,7 @@ public final class RaftStores implements Stores {
         // A log that was begun anew may have counted more starts than the right one, but then has no entries.
         return !noted.isEmpty()
                 && noted.stream().noneMatch(epoch -> epoch == logged || (epoch < logged && lastIndex > 0))
-                && host.log.damage().isEmpty()
+                && logDamage.isEmpty()
                 && (old || lastIndex < folder.lastCheckpoint().index());
     }
 
@@ -147,21 +173,28 @@ public final class RaftStores implements Stores {
         byName.put(group.name(), replica);
         host.countReplicas(replicas.size());
         host.pressure.update(replicas.values());
-        changeLogIdOnce(replica);
+        // A change hides that the log has lost its end, for which a later store that has no peers must still refuse.
+        if (logDamage.isEmpty()) {
+            changeLogIdOnce(List.of(replica));
+        }
         replica.start();
     }
 
     /** Not before the log has entries, or a start that found nothing would shut out the log that was missing. */
-    private void changeLogIdOnce(Replica replica) {
-        if (!logIdChanged && host.log.group(replica.name()).lastIndex() > 0) {
-            logIdChanged = true;
-            logId.change(replica.gate().epoch());
+    private void changeLogIdOnce(Collection<Replica> among) {
+        if (!logIdChanged) {
+            among.stream()
+                    .filter(replica -> host.log.group(replica.name()).lastIndex() > 0)
+                    .findFirst()
+                    .ifPresent(replica ->
+                            logIdChanged = logId.change(replica.gate().epoch()));
         }
     }
 
     private void deleteIfDismissed(Replica replica) {
         if (replica.group().isDismissed()
                 && !replica.isUsingFolder()
+                && !replica.isNotingEpoch()
                 && !fetcher.isFetchingFor(replica)
                 && !sender.isServing(replica)) {
             GroupId id = replica.group().id();
@@ -222,7 +255,7 @@ public final class RaftStores implements Stores {
         host.leave();
         // A copy of the log that was taken while the node ran must not pass for the whole.
         logIdChanged = false;
-        replicas.values().forEach(this::changeLogIdOnce);
+        changeLogIdOnce(replicas.values());
         handOvers.add(new HandOver(host.pulse.now() + HAND_OVER_PULSES, done));
         replicas.values().forEach(Replica::leave);
     }
@@ -267,7 +300,7 @@ public final class RaftStores implements Stores {
 
     private void onPulse() {
         host.pressure.update(replicas.values());
-        replicas.values().forEach(this::changeLogIdOnce);
+        changeLogIdOnce(replicas.values());
         // A leader that starts may open further stores.
         List.copyOf(replicas.values()).forEach(Replica::onPulse);
         if (host.pulse.isHeartbeat()) {

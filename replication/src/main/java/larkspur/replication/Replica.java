@@ -48,6 +48,8 @@ final class Replica {
     private Checkpointer checkpointer;
     private long lineage;
     private long notedEpoch = Epochs.NONE;
+    private int notesUnderWay;
+    private boolean notePutOff;
     private long leadersCommitIndex;
     private long indexASecondAgo;
     private boolean readyASecondAgo;
@@ -312,10 +314,15 @@ final class Replica {
     /** Ties the rows to this log, so that a start on another can be refused. */
     private void noteEpoch() {
         long epoch = gate.epoch();
-        if (notedEpoch != epoch) {
+        if (notedEpoch != epoch || (notePutOff && host.pulse.isSecond())) {
             notedEpoch = epoch;
+            notePutOff = false;
             host.log.sync();
-            host.rowsWorker.run(() -> folder.noteEpoch(epoch), () -> {});
+            notesUnderWay++;
+            host.rowsWorker.call(() -> folder.noteEpoch(epoch), noted -> {
+                notesUnderWay--;
+                notePutOff = !noted;
+            });
         }
     }
 
@@ -574,6 +581,11 @@ final class Replica {
     @Nullable
     Rows rows() {
         return installing || rows.areLost() ? null : rows;
+    }
+
+    /** Until it is done, an emptied log beside these rows would look like another's to the next start. */
+    boolean isNotingEpoch() {
+        return notesUnderWay > 0;
     }
 
     boolean isUsingFolder() {

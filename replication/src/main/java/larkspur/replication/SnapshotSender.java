@@ -15,6 +15,7 @@ import larkspur.replication.v1.SnapshotRequest;
 import larkspur.storage.Checksum;
 import larkspur.storage.Corruption;
 import larkspur.storage.Database;
+import larkspur.storage.DiskFull;
 import larkspur.storage.Rows;
 import larkspur.storage.Worker;
 import org.jspecify.annotations.Nullable;
@@ -101,16 +102,6 @@ final class SnapshotSender {
                 .setRound(export.round)
                 .setExport(export.id)
                 .setLineage(reader.replica.lineage());
-        Runnable link = () -> {
-            disk.delete(reader.folder());
-            database.export(reader.folder());
-            manifest.setPosition(Positions.write(database.checkpoint()));
-            for (String name : disk.list(reader.folder())) {
-                try (Disk.File file = disk.open(reader.folder() + "/" + name)) {
-                    manifest.addFiles(Manifest.File.newBuilder().setName(name).setSize(file.size()));
-                }
-            }
-        };
         Runnable offer = () -> {
             export.manifest = manifest.setTerm(reader.replica.term()).build();
             export.busy = false;
@@ -120,9 +111,35 @@ final class SnapshotSender {
             reader.replica.folder().verify(reader.node);
             return offer;
         };
-        // Later rounds must be short, and add only files that were written moments ago.
-        host.rowsWorker.run(
-                link, verified ? offer : () -> readFiles(host.verifyWorker, reader, manifest.getLineage(), verify));
+        host.rowsWorker.call(() -> link(database, reader.folder(), manifest), linked -> {
+            if (!linked) {
+                // The reader goes on asking.
+                exports.remove(reader);
+            } else if (verified) {
+                // Later rounds must be short, and add only files that were written moments ago.
+                offer.run();
+            } else {
+                readFiles(host.verifyWorker, reader, manifest.getLineage(), verify);
+            }
+        });
+    }
+
+    /** Exports the database, and lists its files. Returns false if the disk has no room for their names. */
+    private boolean link(Database database, String folder, Manifest.Builder manifest) {
+        disk.delete(folder);
+        try {
+            database.export(folder);
+        } catch (DiskFull _) {
+            disk.delete(folder);
+            return false;
+        }
+        manifest.setPosition(Positions.write(database.checkpoint()));
+        for (String name : disk.list(folder)) {
+            try (Disk.File file = disk.open(folder + "/" + name)) {
+                manifest.addFiles(Manifest.File.newBuilder().setName(name).setSize(file.size()));
+            }
+        }
+        return true;
     }
 
     /** Runs the work, and on the loop what it returns. If it meets damage instead, the snapshot is withdrawn. */

@@ -36,7 +36,7 @@ class GrowthTest {
             for (int window = 0; window < 6; window++) {
                 shop.sell(WINDOW_SECONDS);
                 // The run fills over 200 segments. Those beyond the kept ones wait for a checkpoint.
-                assertThat(shop.world.fleet.cluster().disk(0).list("log"))
+                assertThat(shop.world.fleet.cluster().disk(0).segments())
                         .hasSizeLessThan(2 * SimulatedCluster.SMALL.keptSegments());
             }
             assertSameOrder(shop, oldest);

@@ -19,6 +19,7 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.platform.Disk;
 import larkspur.platform.StorageFailure;
@@ -33,9 +34,16 @@ public final class FileDisk implements Disk, AutoCloseable {
     private static final long LAST_RESORT_BYTES = 256 << 20;
 
     private final Path root;
+    private final Predicate<java.io.File> isFull;
     private final OpenFile lock;
 
     public FileDisk(Path folder) {
+        this(folder, FileDisk::isFull);
+    }
+
+    /** @param isFull whether the disk that a folder is on has run out of room */
+    FileDisk(Path folder, Predicate<java.io.File> isFull) {
+        this.isFull = isFull;
         root = folder.toAbsolutePath();
         lock = openFile(root.resolve("storage.lock"));
         if (!attempt("lock", root, this::tryLock)) {
@@ -48,7 +56,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     public static void replace(Path file, byte[] bytes) {
         Path target = file.toAbsolutePath();
         Path draft = Path.of(target + ".new");
-        makeFolder(target.getParent());
+        makeFolder(target.getParent(), FileDisk::isFull);
         attempt("write", draft, () -> Files.write(draft, bytes, CREATE, TRUNCATE_EXISTING, SYNC));
         move(draft, target);
     }
@@ -90,7 +98,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     @Override
     public void link(String from, String to) {
         Path name = locate(to);
-        attempt("link", name, () -> Files.createLink(name, root.resolve(from)));
+        grow("link", name, isFull, () -> Files.createLink(name, root.resolve(from)));
         syncName(name);
     }
 
@@ -121,24 +129,24 @@ public final class FileDisk implements Disk, AutoCloseable {
     /** Where a path really is, for a library that does its own I/O. Its parent exists on return. */
     Path locate(String path) {
         Path located = root.resolve(path);
-        makeFolder(located.getParent());
+        makeFolder(located.getParent(), isFull);
         return located;
     }
 
-    private static OpenFile openFile(Path path) {
-        makeFolder(path.getParent());
+    private OpenFile openFile(Path path) {
+        makeFolder(path.getParent(), isFull);
         boolean existed = Files.exists(path);
-        FileChannel channel = grow("open", path, () -> FileChannel.open(path, CREATE, READ, WRITE));
+        FileChannel channel = grow("open", path, isFull, () -> FileChannel.open(path, CREATE, READ, WRITE));
         if (!existed) {
             syncName(path);
         }
         return new OpenFile(path, channel);
     }
 
-    private static void makeFolder(@Nullable Path folder) {
+    private static void makeFolder(@Nullable Path folder, Predicate<java.io.File> isFull) {
         if (folder != null && !Files.isDirectory(folder)) {
-            makeFolder(folder.getParent());
-            attempt("create", folder, () -> Files.createDirectories(folder));
+            makeFolder(folder.getParent(), isFull);
+            grow("create", folder, isFull, () -> Files.createDirectories(folder));
             syncName(folder);
         }
     }
@@ -177,21 +185,24 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
 
     /** The same for a call that takes room. The error's text depends on the locale, so the disk is asked whether it is full. */
-    private static <T> T grow(String verb, Path path, Call<T> call) {
+    private static <T> T grow(String verb, Path path, Predicate<java.io.File> isFull, Call<T> call) {
         try {
             return attempt(verb, path, call);
         } catch (StorageFailure failure) {
-            java.io.File folder = path.resolveSibling(".").toFile();
-            boolean full = folder.getUsableSpace() < lastResortBytes(folder) / 2;
+            boolean full = isFull.test(path.resolveSibling(".").toFile());
             throw full ? new DiskFull(String.valueOf(failure.getMessage())) : failure;
         }
+    }
+
+    private static boolean isFull(java.io.File folder) {
+        return folder.getUsableSpace() < lastResortBytes(folder) / 2;
     }
 
     private interface Call<T> {
         T run() throws IOException;
     }
 
-    private static final class OpenFile implements File {
+    private final class OpenFile implements File {
         private final Path path;
         private final FileChannel channel;
 
@@ -256,7 +267,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
         @Override
         public void write(long offset, ByteBuffer bytes) {
-            grow("write", path, () -> {
+            grow("write", path, isFull, () -> {
                 for (long at = offset; bytes.hasRemaining(); ) {
                     at += channel.write(bytes, at);
                 }

@@ -23,6 +23,15 @@ record NotedNumbers(Disk disk, String folder, String prefix) {
         }
     }
 
+    /** Returns false, and leaves the others, if the disk has no room. */
+    boolean replaceAll(long number) {
+        boolean added = add(number);
+        if (added) {
+            keepOnly(number);
+        }
+        return added;
+    }
+
     void keepOnly(long number) {
         list().stream().filter(other -> other != number).forEach(other -> disk.delete(path(other)));
     }

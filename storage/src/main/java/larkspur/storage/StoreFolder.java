@@ -93,11 +93,9 @@ public final class StoreFolder {
         return reopen();
     }
 
-    /** Notes an epoch that the log durably holds. */
-    public void noteEpoch(long epoch) {
-        if (epochs.add(epoch)) {
-            epochs.keepOnly(epoch);
-        }
+    /** Notes an epoch that the log durably holds. Returns false if the disk has no room for that. */
+    public boolean noteEpoch(long epoch) {
+        return epochs.replaceAll(epoch);
     }
 
     /** Those noted. A crash, or a backup that was copied over the folder, leaves more than one, and earlier releases none. */

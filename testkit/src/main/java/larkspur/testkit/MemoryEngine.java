@@ -36,6 +36,8 @@ public final class MemoryEngine implements Database.Engine {
     @Override
     public Database open(String folder, Runnable onDamage) {
         MemoryDatabase database = new MemoryDatabase(folder);
+        // A real store has a manifest before its first checkpoint.
+        disk.open(folder + "/CURRENT").close();
         try {
             for (String name : tables(folder)) {
                 ByteBuffer table = readTable(folder + "/" + name);

@@ -33,6 +33,7 @@ public final class SimulatedDisk implements Disk {
     private boolean syncsLate;
     private boolean failsNextSync;
     private long capacityBytes = Long.MAX_VALUE;
+    private boolean hasRoomForNames = true;
 
     public SimulatedDisk(RandomGenerator random) {
         this.random = random;
@@ -91,6 +92,16 @@ public final class SimulatedDisk implements Disk {
         capacityBytes = bytes;
     }
 
+    /** Without it no file can be made, though those that exist can still be written. */
+    public void setRoomForNames(boolean room) {
+        hasRoomForNames = room;
+    }
+
+    /** The names of the log's segments, in order. */
+    public List<String> segments() {
+        return list("log").stream().filter(name -> name.endsWith(".log")).toList();
+    }
+
     public long usedBytes() {
         return files.values().stream().distinct().mapToLong(MemoryFile::size).sum();
     }
@@ -135,6 +146,9 @@ public final class SimulatedDisk implements Disk {
 
     @Override
     public File open(String path) {
+        if (!hasRoomForNames && !files.containsKey(path)) {
+            throw new DiskFull("No space left on the disk");
+        }
         return files.computeIfAbsent(path, _ -> new MemoryFile(new byte[0]));
     }
 

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage on more than one disk of a group. The group may stop, but it never goes on without what it acknowledged. */
 class DamagedCopiesTest {
@@ -366,18 +365,69 @@ class DamagedCopiesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like a copy of the running node's log", withExceptions = AssertionError.class)
     void soIsOneWhoseLastPageReadsAsZeros() {
         loseTheLogsEndAfterAnOrderlyStop(false);
     }
 
     private static void loseTheLogsEndAfterAnOrderlyStop(boolean cut) {
-        Office young = new Office(1, 3, new Limits(8 << 20, 32, 64 << 20, Duration.ofSeconds(2), 1 << 16, 48 << 20));
+        Office young = young(3);
+        loseTheLogsEnd(stop(young, 2), cut);
+
+        assertThatCode(() -> young.cluster.start(2)).doesNotThrowAnyException();
+        young.checkEveryReplica();
+        stop(young, 2);
+        young.cluster.start(2);
+        young.awaitReady(2);
+    }
+
+    @Test
+    void butALoneReplicaRefusesItEveryTime() {
+        Office lone = young(1);
+        loseTheLogsEnd(stop(lone, 0), false);
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> lone.cluster.start(0)).hasMessageContaining("no peer has a copy");
+            lone.cluster.kill(0);
+        }
+    }
+
+    /** Each differs from the rest of the folder by just the one change of the log's number that the stop made. */
+    @ParameterizedTest
+    @ValueSource(strings = {"an earlier log", "an earlier log, copied over", "a later log"})
+    void aLogFromTheOtherSideOfAStopDoesNotPassForOneThatLostItsEnd(String stray) {
+        Office young = young(3);
+        SimulatedDisk earlier = young.cluster.disk(2).backUp();
+        young.run(1);
+        SimulatedDisk disk = stop(young, 2);
+        List<String> rest = List.of("stores", "log-id");
+        if (stray.equals("a later log")) {
+            rest.forEach(disk::delete);
+            earlier.delete("log");
+        } else {
+            rest.forEach(earlier::delete);
+        }
+        if (stray.equals("an earlier log")) {
+            disk.delete("log");
+        }
+        disk.overlay(earlier);
+
+        assertThatThrownBy(() -> young.cluster.start(2)).hasMessageContaining("is not the one");
+    }
+
+    /** Its log has one segment. */
+    private static Office young(int size) {
+        Office young = new Office(1, size, new Limits(8 << 20, 32, 64 << 20, Duration.ofSeconds(2), 1 << 16, 48 << 20));
         young.awaitLeader(0);
         young.run(2);
-        young.cluster.stores(2).handOver(() -> {});
-        young.cluster.kill(2);
-        SimulatedDisk disk = young.cluster.disk(2);
+        return young;
+    }
+
+    private static SimulatedDisk stop(Office office, int node) {
+        office.cluster.stores(node).handOver(() -> {});
+        office.cluster.kill(node);
+        return office.cluster.disk(node);
+    }
+
+    private static void loseTheLogsEnd(SimulatedDisk disk, boolean cut) {
         String path = oldest(disk, "log");
         byte[] bytes = disk.open(path).read(0, (int) disk.open(path).size());
         int end = bytes.length;
@@ -393,9 +443,6 @@ class DamagedCopiesTest {
                             .rewind());
             segment.sync();
         }
-
-        assertThatCode(() -> young.cluster.start(2)).doesNotThrowAnyException();
-        young.checkEveryReplica();
     }
 
     /** What it would rebuild there could pass for its state at any later start before the mounts. */
@@ -530,13 +577,11 @@ class DamagedCopiesTest {
         lone.run(seconds);
         lone.cluster.kill(0);
         SimulatedDisk disk = lone.cluster.disk(0);
-        // A real store has a manifest before its first checkpoint.
-        disk.open(ROWS + "/CURRENT").close();
         // This start deletes the spare, which has a later name than the last segment in use.
         lone.cluster.start(0);
         lone.cluster.kill(0);
         SimulatedDisk backup = disk.backUp();
-        disk.delete("log/" + disk.list("log").getLast());
+        disk.delete("log/" + disk.segments().getLast());
         for (int start = 0; start < 2; start++) {
             assertThatThrownBy(() -> lone.cluster.start(0))
                     .isInstanceOf(Corruption.class)

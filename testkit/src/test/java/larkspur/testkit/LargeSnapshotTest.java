@@ -134,7 +134,7 @@ class LargeSnapshotTest {
         office.cluster.kill(2);
         SimulatedDisk disk = office.cluster.disk(2);
         // Leaves a gap later than any checkpoint, with a few entries after it.
-        for (String name : disk.list("log")) {
+        for (String name : disk.segments()) {
             disk.flipBit("log/" + name, 20);
             for (int offset = 64 << 10; offset < 1 << 20; offset += 64 << 10) {
                 disk.flipBit("log/" + name, offset + 20);

@@ -33,7 +33,7 @@ class LogSizeTest {
         cut[0] = true;
         for (int second = 0; second < 60; second++) {
             office.run(1);
-            assertThat(office.cluster.disk(2).list("log")).hasSizeLessThanOrEqualTo(MOST_SEGMENTS);
+            assertThat(office.cluster.disk(2).segments()).hasSizeLessThanOrEqualTo(MOST_SEGMENTS);
         }
         office.cluster.losePower(2);
         cut[0] = false;
@@ -52,6 +52,6 @@ class LogSizeTest {
         office.cluster.start(2);
         office.run(120);
         assertThat(office.status(2).getLast().damaged()).isTrue();
-        assertThat(disk.list("log")).hasSizeLessThanOrEqualTo(MOST_SEGMENTS);
+        assertThat(disk.segments()).hasSizeLessThanOrEqualTo(MOST_SEGMENTS);
     }
 }

@@ -163,7 +163,7 @@ class LostDiskTest {
         assertThat(office.cluster.disk(A).list("stores/test-0"))
                 .map(name -> name.replaceFirst("^epoch-.*", "epoch"))
                 .containsExactly("epoch", "rows");
-        assertThat(office.cluster.disk(A).list("log")).hasSizeLessThan(16);
+        assertThat(office.cluster.disk(A).segments()).hasSizeLessThan(16);
     }
 
     @ParameterizedTest
