@@ -1,17 +1,29 @@
-# A restore brings back a write that the cluster had dropped (open)
+# A restore brought back a write that the cluster had dropped
 
-**Found by** seed 3000413. It has been shown in the simulation only. Seed 7021150, in which one version of a rejected order has two ending times across a restore, looks like the same and has not been traced.
+**Found by** seed 3000413, and then shown on real processes. Seeds 7021150 and 8000736 looked the same and were not traced.
 
-**How it showed.** A leader was cut off, wrote a decline that reached no peer, and the backup was taken. The others went on without that write, and rejected the order under a higher version. After the restore the write
-was committed, and the version fell. A script shows worse. If the write is a cancellation that got no answer, and the order is replayed and charged later, the restore cancels and unbooks it.
+**How it showed.** A leader was cut off, wrote a cancellation that reached no peer, and the nodes were frozen and copied. The others went on without that write, and the order was replayed and charged. After the restore
+it read `cancelled` and `uncharged`, under a lower version, and its shipment was unbooked. In the seed the write was a decline, and only the version fell.
 
-**Cause.** A start keeps the longest log of the group. The order is finished in that log, so intake does not look it up.
+**Cause.** A start keeps the longest log of the group. It could not do otherwise, since a commit is on one disk too if the other has been rolled back. The order was finished in that log, so intake did not look it up.
 
-**Not fixed**, and nothing was built, for lack of time. Two ways were weighed.
+**Fix.** The leader can tell the two cases apart, so it now leaves that on its disk. It syncs its commit index before it applies an entry or tells a peer, and at a start it drops its own writes beyond that mark (`CommitMark`).
 
-| Way | Why not |
+| Other way | Why not |
 |---|---|
-| Drop what only one disk has at a cold start | A commit is on one disk too if another has been rolled back, so this would lose accepted orders |
-| Look up the orders that finished in entries not known to be committed | It looks sound. The services would have to be told which entries those are, and to take a final status back before anyone reads it |
+| Look up the orders that finished in entries not known to be committed | A final status would have to be taken back, and its events with it. After a plain restart those orders would wait for both providers |
+| Commit the wish to cancel first, and cancel in a later entry | It costs other orders nothing, but leaves endings, dismissals and versions as they were |
+| Write the mark without a sync | A loss of power and one old disk would then lose an accepted order |
 
-**Test.** `BeyondARestoreTest.aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding`, expected to fail.
+**Wrong guess.** Keeping the writes whenever the log has any damage. Old damage is reported at every start until its segment is recycled, and the mark is restated in each segment. `RandomFaultsTest` showed it: its planted late sync no longer lost anything.
+
+**Tests.** `BeyondARestoreTest.aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding` failed before. `CommitMarkTest` has the rule, and the answered write that must be kept. The script on real processes showed the bug before and not after.
+The three seeds pass, which proves little, since every seed's timing has changed. [The start gate's model](start-gate.md#the-model) has the rule too.
+
+**Cost.** A commit takes three syncs in a row where it took two, and its leader syncs once more for each batch. Two clusters took single orders in turn on a machine that was loaded to nearly three times its cores.
+In four rounds of 400 the median accept was 16.5 to 18.5 ms before and 18.9 to 22.1 ms after. The cost at a sale's rate has not been measured.
+
+## What is left
+
+A write that is on two disks of the backup may have been answered, so a restore must keep it. The cluster can still have dropped it, if its leader restarted before it heard of the second copy and that copy's disk was lost meanwhile.
+`CommitMarkTest.aRestoreAgreesWithAGroupThatLostThatFollowersDisk` is expected to fail. A start also keeps the write if its leader was elected again and was cut off again before it had sent anything.

@@ -155,10 +155,15 @@ final class Closing {
         for (String customer : world.shoppers.customers()) {
             audit.addAll(world.<List<Exchange>>insist(
                     "a list",
-                    then -> world.shoppers.walk(
-                            customer,
-                            100,
-                            pages -> then.accept(pages.getLast().getHttpStatus() == 200 ? pages : null))));
+                    then -> world.shoppers.walk(customer, 100, pages -> {
+                        Exchange last = pages.getLast();
+                        if (last.getProblem().equals("overloaded") && pages.size() > 1) {
+                            // A long list that is read again at once passes its customer's limit on reads.
+                            world.simulation.loop().schedule(Duration.ofSeconds(1), () -> then.accept(null));
+                        } else {
+                            then.accept(last.getHttpStatus() == 200 ? pages : null);
+                        }
+                    })));
         }
         checkBacklog(audit.stream().mapToLong(Exchange::getOrdersCount).sum());
         long pending = Crowding.peak(history);

@@ -172,9 +172,6 @@ class BeyondARestoreTest {
 
     /** The leader is cut off at each moment of a cancellation. Its write is dropped, here with its disk, and comes back with the copy. */
     @Test
-    @ExpectedToFail(
-            value = "a start keeps the longest log, since the other disks may have lost a commit",
-            withExceptions = AssertionError.class)
     void aWriteThatOnlyOneDiskOfTheCopyHasDoesNotChangeAnEnding() {
         List<String> endings = IntStream.range(0, 12)
                 .mapToObj(step -> outcome(SMALL, shop -> {

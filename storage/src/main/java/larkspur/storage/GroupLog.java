@@ -108,6 +108,10 @@ public final class GroupLog {
         return syncedIndex;
     }
 
+    public boolean isSynced() {
+        return !unsynced;
+    }
+
     /** What was known to be committed when the last entry was appended, or the last checkpoint written. */
     public long knownCommitted() {
         return knownCommitted;
@@ -131,6 +135,14 @@ public final class GroupLog {
         handle.bytes = bytes;
         bytesInHeap += bytes.size();
         add(entry.index(), handle, commitIndex);
+    }
+
+    /** Drops the entries after this index, none of which may be committed. */
+    public void truncateAfter(long index) {
+        if (index < lastIndex()) {
+            put(record(HEAD, 0), positionOf(index)).putLong(knownCommitted);
+            dropFrom(index + 1);
+        }
     }
 
     /** Drops every entry, and goes on after a snapshot. */

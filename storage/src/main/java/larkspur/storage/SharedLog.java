@@ -79,7 +79,7 @@ public final class SharedLog implements AutoCloseable {
     }
 
     /** Whether that damage may have taken a group's last vote. Each segment restates those. */
-    boolean areVotesInDoubt() {
+    public boolean areVotesInDoubt() {
         return votesInDoubt;
     }
 
