@@ -26,11 +26,15 @@ now frees the cancellation too (`orCanNotRenewItsHold`). My first repair asked f
 **A fix that was undone.** I also let a booking confirm its order if its answer or news was on its way at the cold start, since a restore may have forgotten a confirmation. That next tester showed that a plain restart then
 shipped an order unpaid, which is worse (`butAPlainRestartConfirmsNothingOnAHoldThatHasEnded`). After a restore such an order is again stuck if its hold has ended, and `BeyondARestoreTest.soIsOneThatWasWaitingOnIt…` is expected to fail.
 
-**Left for lack of time.** The same tester found that a renewal in the ledger does not always bring such an order back. Its new hold may have ended too, or an earlier replay may have made none, so that the count proves nothing.
-Intake could count the holds that it has heard of, and tell shipping that the booking stands.
+**More traces.** The same tester found that a renewal in the ledger did not always bring such an order back. Intake counted holds against replays, and a replay that fails in an outage makes none. It now looks for a hold after the one
+whose expiry it knows, and does so for an order that was turned down, or is stuck on unread news, too. A release after an undeliverable booking also counts, since that order's void may not have got through.
+Four cases of `ForgottenEndingTest` failed before: `alsoIfAnEarlierReplayHadFailed`, `orIfIntakeHadParked…`, `anOrderWhoseBookingInDoubtWasUndeliverable…` and `andSoIsOneThatWasSoldOut…`.
 
 ## What can't be had
 
 Take an order that is stuck on a call in doubt. In one history nobody touches it, and the nodes restart. In another it is replayed, adopts that call's verdict and ends, no capture or void gets through, and the nodes are restored.
 The disks and both ledgers are the same. So it reads `stuck` in both, and only a replay ends it (`ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt`). That replay rejects it if it needs a new hold and the card is declined, since the other choice is to ship unpaid.
-Nor can the warehouse know of a decline whose mark never reached it, so that order can be cancelled while payment is down. Barring that would bar every cancellation after a restart in such an outage. The same goes for any order while the only provider that knows of its ending is down.
+The same holds for unread news of a booking (`BeyondARestoreTest.soIsOneThatWasStuckOnTheUnreadNews…`). A renewal proves a replay but no confirmation, since the replay may have got stuck after it. So if the new hold has ended
+too, the order is stuck again and not confirmed unpaid (`andOneWhoseRenewedHoldHasEndedToo`).
+
+Nor can the warehouse know of a decline whose mark never reached it, so that order can be cancelled while payment is down. Barring that would bar every cancellation after a restart in such an outage. Keeping the decline from its customer until the mark has arrived would leave the order `replaying` through any outage of the warehouse. The same goes for any order while the only provider that knows of its ending is down.

@@ -72,8 +72,16 @@ public record Ledger(String order, List<Verdict> verdicts) {
         return authorizationsSince(key).made(Effect.HOLD).isPresent();
     }
 
-    public long holdsMade() {
-        return verdicts.stream().filter(Effect.HOLD.made::isIn).count();
+    /** Whether a hold with this expiry was made, and the latest hold has another. */
+    public boolean hasReplacedHold(long expiresAt) {
+        return latest(verdict -> Effect.HOLD.made.isIn(verdict) && verdict.getExpiresAt() == expiresAt)
+                .filter(known -> !made(Effect.HOLD).orElseThrow().equals(known))
+                .isPresent();
+    }
+
+    /** Whether stock has heard that the booking was turned down. */
+    public boolean isReleasedAsUndeliverable() {
+        return isRejected(Effect.BOOKING) && latestOf(Effect.RESERVATION.undo).isPresent();
     }
 
     /** The latest call that made this effect, whatever has become of it. */

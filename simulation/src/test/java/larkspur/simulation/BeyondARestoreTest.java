@@ -116,14 +116,7 @@ class BeyondARestoreTest {
             shop.fail("lose_reply book", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             awaitStuck(shop, order);
-            Backups.Copy copy = shop.world.backups.take();
-            shop.fail("refuse capture");
-            shop.intervene("replay", order);
-            shop.idle(20);
-            assertThat(shop.read(order).getStatus()).isEqualTo("confirmed");
-            restore(shop, copy);
-            shop.idle(20);
-            return shop.read(order).getStatus();
+            return statusAfterForgottenConfirmation(shop, order);
         });
 
         assertThat(status).isEqualTo("confirmed");
@@ -144,6 +137,33 @@ class BeyondARestoreTest {
             restore(shop, copy);
             shop.idle(20);
             return shop.read(order).getStatus();
+        });
+
+        assertThat(status).isEqualTo("confirmed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no provider can tell that it was replayed", withExceptions = AssertionError.class)
+    void soIsOneThatWasStuckOnTheUnreadNewsOfItsBooking() {
+        String status = outcome(SMALL, shop -> {
+            SeenOrder order = ForgottenEndingTest.stuckOnUnreadBooking(shop);
+            return statusAfterForgottenConfirmation(shop, order);
+        });
+
+        assertThat(status).isEqualTo("confirmed");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the ledgers are the same if the replay got stuck after its renewal",
+            withExceptions = AssertionError.class)
+    void andOneWhoseRenewedHoldHasEndedToo() {
+        String status = outcome(SMALL, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(40);
+            return statusAfterForgottenConfirmation(shop, order);
         });
 
         assertThat(status).isEqualTo("confirmed");
@@ -276,6 +296,18 @@ class BeyondARestoreTest {
         shop.world.fleet.leaders().forgetTerms();
         ALONE.forEach(shop.world.fleet::startIfDead);
         shop.awaitNodes();
+    }
+
+    /** No capture gets through before the restore. */
+    private static String statusAfterForgottenConfirmation(Shop shop, SeenOrder stuck) {
+        Backups.Copy copy = shop.world.backups.take();
+        shop.fail("refuse capture");
+        shop.intervene("replay", stuck);
+        shop.idle(20);
+        assertThat(shop.read(stuck).getStatus()).isEqualTo("confirmed");
+        restore(shop, copy);
+        shop.idle(20);
+        return shop.read(stuck).getStatus();
     }
 
     private static SeenOrder stuckAtPayment(Shop shop) {

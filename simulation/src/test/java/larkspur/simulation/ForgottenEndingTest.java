@@ -99,6 +99,41 @@ class ForgottenEndingTest {
         });
     }
 
+    /** A replay that fails in the outage makes no hold, so the count of holds proves nothing. */
+    @Test
+    void alsoIfAnEarlierReplayHadFailed() {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':60}");
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            awaitStuck(shop, order);
+            shop.intervene("replay", order);
+            shop.idle(60);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':86400}");
+            confirmUncaptured(shop, order);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+            assertThat(shop.executed()).filteredOn("authorize"::equals).hasSize(2);
+        });
+    }
+
+    @Test
+    void orIfIntakeHadParkedTheNewsOfItsBooking() {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':90}");
+            SeenOrder order = stuckOnUnreadBooking(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':86400}");
+            confirmUncaptured(shop, order);
+            restore(shop, copy);
+
+            assertEnds(shop, order, "confirmed");
+            assertThat(shop.executed()).filteredOn("authorize"::equals).hasSize(2);
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"reserve, false", "book, false", "book, true"})
     void andOneWhoseHoldHasEndedSince(String operation, boolean stuckInCopy) {
@@ -226,6 +261,46 @@ class ForgottenEndingTest {
         });
     }
 
+    /** Its void never arrived, but the release shows that shipping had heard the verdict. */
+    @Test
+    void anOrderWhoseBookingInDoubtWasUndeliverableIsRejectedAgain() {
+        run(Layout.TOGETHER, shop -> {
+            shop.fail("lose_reply book", "refuse lookup");
+            SeenOrder order = placeDoomed(shop, RestoreTest.Ending.UNDELIVERABLE);
+            awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse void");
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            restore(shop, copy);
+
+            assertEnds(shop, order, "rejected");
+        });
+    }
+
+    @Test
+    void andSoIsOneThatWasSoldOutAndWhoseReplayRenewedItsHold() {
+        run(Layout.TOGETHER, shop -> {
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
+            shop.fail("lose_reply reserve", "refuse lookup");
+            SeenOrder order = placeDoomed(shop, RestoreTest.Ending.OUT_OF_STOCK);
+            shop.idle(40);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':86400}");
+            shop.intervene("replay", order);
+            shop.idle(2);
+            shop.fail("refuse void");
+            shop.idle(PARKING_SECONDS);
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
+            restore(shop, copy);
+
+            assertEnds(shop, order, "rejected");
+        });
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"OUT_OF_STOCK", "CANCELLED"})
     void theCopyIsNotShownIfTheProviderThatIsUpKnowsTheEnding(RestoreTest.Ending ending) {
@@ -253,6 +328,18 @@ class ForgottenEndingTest {
         awaitStuck(shop, order);
         restore(shop, shop.world.backups.take());
         shop.idle(PARKING_SECONDS);
+        return order;
+    }
+
+    static SeenOrder stuckOnUnreadBooking(Shop shop) {
+        shop.fail("refuse book");
+        SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
+        shop.idle(1);
+        shop.world.fleet.poison().failEvents("intake", true);
+        shop.heal();
+        awaitStuck(shop, order);
+        shop.idle(PARKING_SECONDS);
+        shop.world.fleet.poison().failEvents("intake", false);
         return order;
     }
 

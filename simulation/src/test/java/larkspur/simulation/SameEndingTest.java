@@ -107,7 +107,7 @@ class SameEndingTest {
             SeenOrder order = shop.ask(request).getOrders(0);
             awaitStuck(shop, order);
             Backups.Copy copy = shop.world.backups.take();
-            shop.fail("refuse void");
+            shop.fail("refuse void", "refuse release");
             shop.intervene("replay", order);
             shop.idle(SETTLING_SECONDS);
             assertThat(shop.read(order).getStatus()).isEqualTo("rejected");

@@ -37,7 +37,7 @@ final class ForgottenWork {
 
     /** Whether the providers show more than the call at which the order is stuck can explain, even if that was in doubt. */
     boolean showsReplay() {
-        if (ledger.wasConfirmed()) {
+        if (ledger.wasConfirmed() || isDecidedAndRenewed()) {
             return true;
         }
         if (hasUnreadNews()) {
@@ -58,7 +58,7 @@ final class ForgottenWork {
                         || (order.hold == Hold.NONE
                                 && (ledger.hasUnreversedHold() || !Holds.hasExpired(ledger.holdExpiresAt(), now)));
             case STOCK -> ledger.outcome(Effect.BOOKING).isPresent() || wasCalledSince(Effect.RESERVATION);
-            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(Effect.BOOKING) || isBookedAndRenewed();
+            case SHIPPING, DONE, UNRECOGNIZED -> wasCalledSince(Effect.BOOKING) || ledger.isReleasedAsUndeliverable();
         };
     }
 
@@ -79,12 +79,13 @@ final class ForgottenWork {
         return order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
     }
 
-    /** Each replay makes one hold at most. The count alone is no proof, since an earlier restore may have set its replays back. */
-    private boolean isBookedAndRenewed() {
-        return ledger.made(Effect.BOOKING).isPresent()
-                && ledger.holdsMade() > order.replays + 1
+    /** The warehouse has had its last word, and the hold that intake knows has been replaced, which only a replay does. */
+    private boolean isDecidedAndRenewed() {
+        return !order.isRenewing()
                 && order.holdExpiresAt > Holds.GONE
-                && ledger.holdExpiresAt() > order.holdExpiresAt;
+                && (ledger.made(Effect.BOOKING).isPresent() || ledger.isTurnedDown())
+                && ledger.hasReplacedHold(order.holdExpiresAt)
+                && (ledger.holdExpiresAt() != Holds.GONE || ledger.isTurnedDown());
     }
 
     private boolean isBookedByALaterStep() {
