@@ -66,8 +66,9 @@ final class EventFormat {
             case Undeliverable _ -> out.getUndeliverableBuilder();
             case ShipmentCancelled(boolean declined) ->
                 out.getShipmentCancelledBuilder().setDeclined(declined);
-            case StepDelayed(Step step, long failing, long next) ->
+            case StepDelayed(Step step, long failing, long next, boolean atPayment) ->
                 out.getStepDelayedBuilder()
+                        .setAtPayment(atPayment)
                         .setStep(step)
                         .setFailingMillis(failing)
                         .setNextAttemptAt(next);
@@ -145,7 +146,8 @@ final class EventFormat {
                 new StepDelayed(
                         in.getStepDelayed().getStep(),
                         in.getStepDelayed().getFailingMillis(),
-                        in.getStepDelayed().getNextAttemptAt());
+                        in.getStepDelayed().getNextAttemptAt(),
+                        in.getStepDelayed().getAtPayment());
             case STEP_PARKED ->
                 new StepParked(
                         parked.getStep(),

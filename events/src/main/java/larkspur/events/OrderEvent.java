@@ -79,7 +79,8 @@ public sealed interface OrderEvent extends Message.Payload {
     record ShipmentCancelled(boolean declined) implements OrderEvent {}
 
     // From any step.
-    record StepDelayed(Step step, long failingMillis, long nextAttemptAt) implements OrderEvent {}
+    /** It is {@code atPayment} if a step of the warehouse's could not look the order up at payment's provider. */
+    record StepDelayed(Step step, long failingMillis, long nextAttemptAt, boolean atPayment) implements OrderEvent {}
 
     /**
      * The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later. If its

@@ -67,6 +67,12 @@ public interface Caller extends Service {
     /** A forward call has failed and will be tried again. Calls that only wait for a provider that is down are not reported. */
     void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn);
 
+    /** The same, but it was another provider that failed, as for {@link #onAbandonedElsewhere}. */
+    default void onDelayedElsewhere(
+            Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
+        onDelayed(tx, subject, call, failingFor, nextAttemptIn);
+    }
+
     /** A follow-up has failed and will be tried again. A forward call that waits for it spends this retry budget meanwhile. */
     default void onFollowUpFailed(Transaction tx, Subject subject, Call call, String error, Duration budget) {}
 

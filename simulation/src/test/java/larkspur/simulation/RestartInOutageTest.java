@@ -70,6 +70,32 @@ class RestartInOutageTest {
         }
     }
 
+    /** The warehouse's steps look the order up at payment first. The warehouse was down before the restart, or only slow. */
+    @ParameterizedTest
+    @CsvSource({"reserve, 1, refuse", "reserve, 20, refuse", "book, 20, refuse", "reserve, 20, hang"})
+    void aLookUpThatFailsAtPaymentIsNotBlamedOnTheWarehouse(String operation, int waitedSeconds, String fault) {
+        Shop.run(Shop.small(Duration.ofSeconds(90), Duration.ofSeconds(1), 12), Plant.NONE, shop -> {
+            shop.fail("refuse " + operation);
+            List<Exchange> orders = shop.place(10);
+            shop.idle(waitedSeconds);
+            shop.world.backups.restore(shop.world.backups.take(), () -> {
+                shop.heal();
+                shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
+            });
+            shop.awaitNodes();
+            shop.idle(30);
+
+            assertThat(shop.read(orders))
+                    .extracting(order -> order.getStatus() + " " + order.getReason())
+                    .containsOnly("pending payment_unavailable");
+            shop.idle(90);
+            assertThat(shop.read(orders))
+                    .extracting(order -> order.getStatus() + " " + order.getReason())
+                    .containsOnly("stuck payment_unavailable");
+            shop.heal();
+        });
+    }
+
     /** The warehouse is asked by itself as soon as payment has failed. */
     @Test
     void aReadDoesNotWaitForAProviderThatIsKnownToBeDown() {

@@ -76,7 +76,7 @@ class UncheckedClockTest {
             shop.awaitNodes();
             shop.idle(20);
 
-            assertThat(shop.read(order).getReason()).isEqualTo("warehouse_unavailable");
+            assertThat(shop.read(order).getReason()).isEqualTo("payment_unavailable");
             shop.world.fleet.stepClock(0, -1);
             shop.heal();
         });

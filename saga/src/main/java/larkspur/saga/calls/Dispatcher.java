@@ -138,8 +138,8 @@ public final class Dispatcher {
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
-        // Calls that are held back can't be the probes either.
-        if (forward.isEmpty() || laterSteps.mayHoldBack()) {
+        // Calls that are held back, or whose look-ups fail at another provider, can't be the probes either.
+        if (forward.isEmpty() || laterSteps.mayHoldBack() || failingElsewhere) {
             outage.ping();
         }
         pollWhileWaiting();
@@ -315,6 +315,8 @@ public final class Dispatcher {
         task.failingSince = store.elapsedMillis() - failingMillis(task);
         task.error = error;
         if (!wasSpent(task, 0) || !abandon(task)) {
+            Duration failing = Duration.ofMillis(failingMillis(task));
+            store.attempt(tx -> caller.onDelayedElsewhere(tx, task.subject, task.call, failing, POSTPONEMENT));
             postpone(task);
         }
     }

@@ -77,7 +77,8 @@ record Replaying(OpenStep step) {
             long nextAttemptAt =
                     step.tx.wallMillis() + Backoff.of(step.subject.key()).nextAttemptAt(failing) - failing;
             step.publish(
-                    step.existing().parkedCall().replay(), new StepDelayed(step.rules.step(), failing, nextAttemptAt));
+                    step.existing().parkedCall().replay(),
+                    new StepDelayed(step.rules.step(), failing, nextAttemptAt, false));
         }
         return failing;
     }

@@ -179,8 +179,24 @@ public final class StepService implements Caller {
 
     @Override
     public void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
-        StepDelayed delay =
-                new StepDelayed(rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis());
+        announceDelay(tx, subject, call, failingFor, nextAttemptIn, false);
+    }
+
+    @Override
+    public void onDelayedElsewhere(
+            Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
+        announceDelay(tx, subject, call, failingFor, nextAttemptIn, true);
+    }
+
+    private void announceDelay(
+            Transaction tx,
+            Subject subject,
+            Call call,
+            Duration failingFor,
+            Duration nextAttemptIn,
+            boolean atPayment) {
+        StepDelayed delay = new StepDelayed(
+                rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis(), atPayment);
         tx.publish(new Message(subject, call.replay(), false, delay));
     }
 

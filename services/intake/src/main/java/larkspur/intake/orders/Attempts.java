@@ -96,7 +96,7 @@ final class Attempts {
 
     /** The order's own call has failed. */
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
-        order.reason = Steps.unavailable(countedStep(order));
+        order.reason = Steps.unavailable(delay.atPayment() ? Step.PAYMENT : countedStep(order));
         order.countedAt = tx.wallMillis();
         order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
         order.nextAttemptAt = delay.nextAttemptAt();
