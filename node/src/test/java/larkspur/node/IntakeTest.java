@@ -146,6 +146,59 @@ class IntakeTest {
                 .containsExactly("AUTHORIZED", "RESERVED", "BOOKED", "CAPTURED");
     }
 
+    /** With the services apart, the news of a refused void can cross the replay that sends it again. */
+    @Test
+    void aCaptureClearsTheLetterOfAVoidThatHasBeenMadeSince() {
+        Order order = bench.place("key");
+        bench.payment.abandon(true);
+        bench.payment.refuse("400");
+        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.payment.answer("nothing");
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("booked");
+        bench.payment.answer("captured");
+        Order charged = bench.read(order);
+
+        assertThat(bench.ask(Request.newBuilder().setReadBacklog(true))
+                        .getBacklog()
+                        .getDeadLetters())
+                .isZero();
+        bench.ask(Request.newBuilder().setDismiss(RulesBench.nameOf(order)));
+        assertThat(bench.read(order)).isEqualTo(charged);
+    }
+
+    /** Nobody heard the first decline. The replay's authorization executes between intake's look-up and payment's. */
+    @Test
+    void aDeclineThatAHoldHasOvertakenKeepsNoOrderFromSticking() {
+        Order order = bench.place("key");
+        bench.deliverAll();
+        Verdict declined = verdictOn(bench.payment.calls.getFirst(), "declined");
+        bench.payment.abandon(true);
+        bench.payment.answer("nothing");
+        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        bench.deliverAll();
+        bench.incarnation++;
+        Sent late = bench.payment.calls.removeFirst();
+        bench.intakeRules.onLookedUp(
+                bench.intake, late.subject(), bench.read(order).getVersion(), List.of(declined));
+        List<Verdict> ledger = List.of(declined, verdictOn(late, "authorized"));
+        assertThat(bench.payment.caller().reconcile(bench.payment, late.subject(), late.call(), ledger))
+                .isEmpty();
+        bench.stock.abandon(false);
+
+        assertThat(bench.stock.calls).isEmpty();
+        assertThat(bench.read(order).getStatus()).isEqualTo(Status.STUCK);
+    }
+
+    private static Verdict verdictOn(Sent call, String result) {
+        return Verdict.newBuilder()
+                .setOperation(call.operation())
+                .setKey(call.key())
+                .setResult(result)
+                .build();
+    }
+
     @Test
     void aVersionLeapsAtAColdStartThoughTheClockWasAheadAtTheLastOne() {
         Order order = bench.place("key");

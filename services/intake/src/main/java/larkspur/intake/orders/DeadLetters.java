@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.events.OrderRef;
 import larkspur.events.Steps;
@@ -76,11 +77,19 @@ public final class DeadLetters {
     }
 
     static void removeAll(StoredOrder order, OrderState state) {
+        removeIf(order, state, _ -> true);
+    }
+
+    static void removeIf(StoredOrder order, OrderState state, Predicate<Letter> test) {
         for (Letter letter : state.letters) {
-            Tables.DEAD_LETTERS.delete(order.tx(), keyOf(order, letter));
-            recount(order.tx(), letter, -1);
+            if (test.test(letter)) {
+                Tables.DEAD_LETTERS.delete(order.tx(), keyOf(order, letter));
+                recount(order.tx(), letter, -1);
+                state.letters = state.letters.stream()
+                        .filter(kept -> !kept.equals(letter))
+                        .toList();
+            }
         }
-        state.letters = List.of();
     }
 
     /** @param forward whether it is the step's forward work that is parked, so that replaying it sets the order moving */

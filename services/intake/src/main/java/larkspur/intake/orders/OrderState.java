@@ -138,7 +138,9 @@ final class OrderState implements Cloneable {
 
     /** A restore may have forgotten that its customer was told so. */
     boolean mayHaveBeenRejected() {
-        return foundEnding == Ending.STEP_REJECTED || foundEnding == Ending.RENEWAL_DECLINED;
+        return foundEnding == Ending.CARD_DECLINED
+                || foundEnding == Ending.STEP_REJECTED
+                || foundEnding == Ending.RENEWAL_DECLINED;
     }
 
     /** The {@link #parkedBeforeTry} of its step or its renewal. Only one of them can have parked it. */

@@ -167,6 +167,9 @@ public final class Progress {
             if (state.step == Step.PAYMENT && !Holds.hasExpired(authorized.holdExpiresAt(), order.providerMillis())) {
                 state.mayRenew = false;
             }
+            if (state.foundEnding == Ending.CARD_DECLINED) {
+                state.foundEnding = Ending.NO_ENDING;
+            }
             // An expiry that is known already came from a renewal or a look-up, and is newer.
             if (state.holdExpiresAt == 0) {
                 state.holdExpiresAt = authorized.holdExpiresAt();
@@ -185,6 +188,11 @@ public final class Progress {
     private static void captured(StoredOrder order) {
         order.change(state -> {
             History.add(state, Step.PAYMENT, Outcome.CAPTURED, order.age());
+            // News of a refusal may have crossed the replay that sent the call again.
+            DeadLetters.removeIf(
+                    order,
+                    state,
+                    letter -> letter.getStep() == Step.PAYMENT && letter.getReason() == Reason.PROVIDER_REFUSED);
             state.charge = Charge.CHARGED;
             state.hold = Hold.HELD;
         });

@@ -313,6 +313,9 @@ public final class Reconciler {
         if (ledger.made(Effect.BOOKING).isPresent()) {
             return Ending.SHIPMENT_BOOKED;
         }
+        if (ledger.isRejected(Effect.HOLD)) {
+            return Ending.CARD_DECLINED;
+        }
         return ledger.isTurnedDown() ? Ending.STEP_REJECTED : Ending.NO_ENDING;
     }
 
