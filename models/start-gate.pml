@@ -71,6 +71,7 @@ bool restarted[N];
 #ifdef MARK
 /* The term in which the node last led, and the length that it had committed or inherited. */
 byte markTerm[N], markLength[N], leaderOf[TERMS + 1];
+#define hasCommitted(x) (prefix(logs[x], size(committed)) == committed)
 #ifdef NO_MARK_OF_LAST_TERM
 #define mayDrop(x) (markTerm[x] > 0 && size(logs[x]) > markLength[x])
 #else
@@ -185,6 +186,7 @@ inline restart() {
 #ifdef MARK
   do :: mayDrop(_pid) -> logs[_pid] = prefix(logs[_pid], size(logs[_pid]) - 1) :: break od;
   markTerm[_pid] = 0; markLength[_pid] = 0;
+  assert(hasCommitted(0) || hasCommitted(1) || hasCommitted(2)); /* KEPT, with no need of a later term to show it */
 #endif
 #ifdef LAST_WORD
   dropWord(2 * other(_pid, 1) + 1); dropWord(2 * other(_pid, 2));

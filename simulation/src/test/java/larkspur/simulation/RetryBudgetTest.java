@@ -3,6 +3,7 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
@@ -39,6 +40,36 @@ class RetryBudgetTest {
             assertThat(failFor(shop, provider, fault, BUDGET.multipliedBy(3)))
                     .as("with the provider back too late")
                     .containsOnly("stuck");
+        });
+    }
+
+    /** Calls that have failed wait by when they are due, and a new leader has only the first of those in memory. */
+    @Test
+    void anOrderBehindYoungerOnesIsParkedOnTimeAfterAChangeOfLeader() {
+        Shop.run(Shop.small(Duration.ofSeconds(100), Duration.ofSeconds(1), 2801), Plant.NONE, shop -> {
+            // Among healthy orders the gate stays open, and these have their retries.
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse','match':'tok_bad'}]");
+            List<Exchange> placings = new ArrayList<>();
+            for (int order = 0; order < 700; order++) {
+                shop.place(4);
+                Exchange.Builder request = shop.world.shoppers.newOrder(
+                        shop.world.shoppers.customers().get(1 + order));
+                request.getPlaceBuilder().setPaymentToken("tok_bad_" + order);
+                placings.add(shop.ask(request));
+                shop.world.simulation.runFor(Duration.ofMillis(90));
+            }
+            shop.world.providers.put(Provider.PAYMENT, "faults", "[{'fault':'refuse'}]");
+            for (int node : shop.world.plan.founders()) {
+                shop.world.fleet.cluster().kill(node);
+                shop.world.fleet.startIfDead(node);
+                shop.awaitNodes();
+            }
+            shop.idle(60);
+
+            assertThat(shop.read(placings.subList(0, 300)))
+                    .extracting(SeenOrder::getStatus)
+                    .containsOnly("stuck");
+            shop.heal();
         });
     }
 

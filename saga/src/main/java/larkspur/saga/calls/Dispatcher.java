@@ -514,8 +514,13 @@ public final class Dispatcher {
                         && needsReconciling(task)
                         && wasSpent(task, hopelessElsewhere.get().toMillis()))
                 || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
+        List<Task> overdue = new ArrayList<>(queue.waiting(over, ABANDONS_AT_A_TIME));
+        if (!queue.lane().isFirstAttempt() && (hopeless.isPresent() || hopelessElsewhere.isPresent())) {
+            // Retries are not in order of age, and in an outage those in memory don't make way.
+            overdue.addAll(queue.sweep(over));
+        }
         boolean any = false;
-        for (Task task : queue.waiting(over, ABANDONS_AT_A_TIME)) {
+        for (Task task : overdue) {
             if (store.backpressure().hasRoom() && (hasExpired(task) ? expire(task) : abandon(task))) {
                 queue.remove(task);
                 any = true;

@@ -1,9 +1,11 @@
 package larkspur.saga.calls;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import larkspur.rules.Bytes;
 import larkspur.rules.Call;
@@ -29,6 +31,8 @@ final class TaskQueue {
     private static final int MOST_BYTES_IN_MEMORY = 4 << 20;
 
     private static final int READS_AT_A_TIME = 256;
+
+    private static final long SWEEP_PAUSE_MILLIS = 1000;
 
     /** Which of a lane's queues it is. */
     enum Kind {
@@ -57,6 +61,11 @@ final class TaskQueue {
 
     /** Tasks from here on are only in the store. Null if there are none. */
     private @Nullable Place unread = new Place(0, 0);
+
+    /** Where the sweep of those goes on. Null between two passes. */
+    private @Nullable Place unswept;
+
+    private long nextSweepMillis;
 
     TaskQueue(ServiceStore store, Call.Format format, Call.Operation operation, Lane lane, Kind kind) {
         this.store = store;
@@ -89,7 +98,7 @@ final class TaskQueue {
         TASKS.insert(store.rows(), task.rowKey, task.toRow());
         if (unread == null || task.place.compareTo(unread) < 0) {
             remember(task);
-            while (head.size() > MOST_IN_MEMORY || (isHeadLarge() && head.size() > 1)) {
+            while (head.size() > MOST_IN_MEMORY || (isLarge(headBytes) && head.size() > 1)) {
                 unread = head.lastKey();
                 forget(unread);
             }
@@ -106,7 +115,7 @@ final class TaskQueue {
     @Nullable
     Task peek() {
         while (head.isEmpty() && unread != null) {
-            read(unread);
+            unread = scan(unread, this::remember);
         }
         return head.isEmpty() ? null : head.firstEntry().getValue().task;
     }
@@ -133,6 +142,19 @@ final class TaskQueue {
                         .toList();
     }
 
+    /** Takes a sweep of the tasks that are not in memory a little further, and returns those that it met and that pass the test. */
+    List<Task> sweep(Predicate<Task> test) {
+        if (unread == null || store.elapsedMillis() < nextSweepMillis) {
+            return List.of();
+        }
+        List<Task> met = new ArrayList<>();
+        unswept = scan(unswept == null || unswept.compareTo(unread) < 0 ? unread : unswept, met::add);
+        if (unswept == null) {
+            nextSweepMillis = store.elapsedMillis() + SWEEP_PAUSE_MILLIS;
+        }
+        return met.stream().filter(test).toList();
+    }
+
     private void remember(Task task) {
         head.put(task.place, new Waiting(task, task.bytes()));
         headBytes += task.bytes();
@@ -143,16 +165,19 @@ final class TaskQueue {
         headBytes -= waiting == null ? 0 : waiting.bytes;
     }
 
-    private boolean isHeadLarge() {
-        return headBytes > MOST_BYTES_IN_MEMORY / store.share().stores();
+    private boolean isLarge(int bytes) {
+        return bytes > MOST_BYTES_IN_MEMORY / store.share().stores();
     }
 
-    private void read(Place from) {
-        unread = null;
+    /** Visits as many stored tasks as fit in memory at a time. Returns the place of the next, or null. */
+    private @Nullable Place scan(Place from, Consumer<Task> visitor) {
+        List<Task> tasks = new ArrayList<>();
+        List<Place> next = new ArrayList<>(1);
+        int[] bytes = {0};
         TASKS.scan(store.rows(), prefix, keyOf(from), (key, row) -> {
             Place place = new Place(Bytes.longAt(key, prefix.size()), Bytes.longAt(key, prefix.size() + Long.BYTES));
-            if (head.size() == READS_AT_A_TIME || isHeadLarge()) {
-                unread = place;
+            if (tasks.size() == READS_AT_A_TIME || isLarge(bytes[0])) {
+                next.add(place);
                 return false;
             }
             // Releases before 0.3.0 named it only in the row.
@@ -169,9 +194,11 @@ final class TaskQueue {
                     Task.load(store.number(), format, operation, store.slots().of(subject), place, row);
             task.rowKey = key;
             task.retryLane = lane.isFirstAttempt() ? null : lane;
-            remember(task);
-            return true;
+            bytes[0] += task.bytes();
+            return tasks.add(task);
         });
+        tasks.forEach(visitor);
+        return next.isEmpty() ? null : next.getFirst();
     }
 
     private ByteString keyOf(Place place) {

@@ -1,0 +1,13 @@
+# Orders stayed pending long after their retry budget
+
+**Found by** an independent model tester who kept a record of requests, on real processes.
+
+**How it showed.** Payment was down, the budget was 100 s, and one node restarted. At 160 s, 139 of the 270 orders that were older than 115 s still read `pending`.
+
+**Cause.** Only the calls at the head of a queue were looked at, and a new leader has 256 of those in memory. Retries wait by when they are due and not by age. In an outage the head makes way only as its own calls spend their budgets.
+
+**Fix.** While calls are known to be hopeless, the rest of each queue of retries is swept from the store, 256 rows at a time, with a second between passes.
+
+**Test.** `RetryBudgetTest.anOrderBehindYoungerOnesIsParkedOnTimeAfterAChangeOfLeader`.
+
+**Cost.** Up to 2,560 rows are read a second for each such queue in an outage, and more while the sweep finds calls to park. So an order behind 100,000 retries can still be 40 s late.
