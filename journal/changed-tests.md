@@ -253,3 +253,13 @@ The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a seco
 | 9021897 | Two of three nodes had restarted. An order was sent to the third 22 ms after the later start, and the cold start came 0.6 s after that. It rightly read `charge: unknown` | Takes a start to last until a cold start, if that comes while the node is not yet ready. `verify` knows only when a process began, and could fail wrongly in that window |
 `log/` now holds an empty file beside its segments. `LogSizeTest`, `LostDiskTest`, `LargeSnapshotTest`, `DamagedCopiesTest` and `GrowthTest` took all its names for segments, and now take those that end in `.log`, with the same limits. The simulation's
 `MemoryEngine` makes a file when a store is opened, as the real one does.
+
+## A commit's mark, and look-ups at payment
+
+| Change | Why |
+|---|---|
+| The closing audit waits a second before it walks a list again that got `overloaded` after its first page | Once commits had new timing, one walk of 95 pages in `BacklogLimitTest` timed out, and its 20 repeats within 0.3 s all met the customer's limit on reads. It has as many tries as before |
+| `SameEndingTest.aRejectedOrderCannotBeCancelled` also refuses the release | A release now brings the rejection back, which `ForgottenEndingTest` asserts. This case is about the order with no trace |
+| `UncheckedClockTest.aNodeThatIsAhead…GivesUpNoHold` expects `payment_unavailable` | The call that fails there is the look-up at payment. It still rules out `hold_expired` |
+
+Nobody else has read these changes.
