@@ -263,3 +263,5 @@ The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a seco
 | `UncheckedClockTest.aNodeThatIsAhead…GivesUpNoHold` expects `payment_unavailable` | The call that fails there is the look-up at payment. It still rules out `hold_expired` |
 
 Nobody else has read these changes.
+Seeds 942, 9007493 and 9013863 never came to rest. A second disk was lost while a group was on two voters, and the simulated operator rebuilt the first node as the refusal of `gone` says. Two nodes on empty folders
+then stayed on hold, as the manual says they must. The operator now takes the runbook's next step after 40 s, and the run is judged as any other. The first guess, that an empty voter can't catch up from the only other one, was wrong. Seed 942 no longer plays that story.
