@@ -7,7 +7,7 @@ All six were ready for good, and one key made two charged orders.
 
 **Cause.** Two histories are told apart when their nodes speak, and these never did. The founders' map lacked the new nodes, and those called on drained nodes only while they had no directory.
 
-**Fix.** The directory's leader calls on every drained or gone node that is silent: one each quarter of a second, and each at most once a second. Restored nodes that hear it before they are
+**Fix.** The directory's leader calls on every drained or gone node that is silent. Restored nodes that hear it before they are
 confirmed follow it as old disks do. Otherwise the younger history stops, as for any two that meet.
 
 **Test.** `IdentityTest.aRestoreFromBeforeAMoveLeavesOneClusterThoughTheLaterNodesRun`.
@@ -16,7 +16,22 @@ confirmed follow it as old disks do. Otherwise the younger history stops, as for
 id and map, answered 404 for its own cluster's orders, and got sound nodes of both clusters stopped. Whoever is dialled at the address of a node that has left must now show exactly this cluster's id
 in the handshake, which a restored folder has. And a confirmed node is never stopped for the sake of another cluster. Test: `PeerNetworkTest.theAddressOfANodeThatHasLeft…`.
 
-**What is left.** Two histories that both work serve side by side for about 5 s. A backup that is restored at addresses which the running cluster has never had can't be found by it, and nor can one from before clusters had ids, or with an old secret or other providers.
-Restored nodes can't wait for that call: their disks are those of a cluster that has only lost power, and name nobody to wait for. `IdentityTest.andTheRestoredNodesServeNothingMeanwhile` is expected to fail.
+**Second fix.** Restored nodes still served until the call came, and 5 s more. Now:
 
-**Cost.** One node dials retired nodes' addresses for good, up to four times a second. It logs nothing when they don't answer.
+| Who starts | What happens | Test in `IdentityTest` |
+|---|---|---|
+| The restored nodes, while the later ones run | A node's replicas take no part until it is confirmed, or for three heartbeats (`ColdStartWait`). The leader calls every silent node, lost ones too, once a heartbeat. So they follow it as old disks, and serve nothing | `theRestoredNodesServeNothingBesideLaterOnesThatReachThem`, `norIfTheyWereDeclaredGone` |
+| The later nodes, while the restored ones run | They wait in the same way, and meanwhile call on the nodes that have left. They exit with 78 before they serve | `laterNodesThatStartWithThemOrAfterThemServeNothing` |
+| Both together | A later node that hears from one that has left and doesn't know it waits nine heartbeats, so the restored nodes go first | The same |
+| Nobody, but a cut between the two heals | The older history asks its own directory, and dismisses the other as soon as that answers. Only an answer to a new question counts, which a node that has just thawed can't have | `restoredNodesThatWereOutOfReachStopAtTheFirstCall` |
+
+Restored founders that were confirmed also made a later node exit with 78 if it restarted just then (`andStopNoLaterNodeThatRestartsMeanwhile`). The rule for the handshake is unchanged, and holds for the new calls too.
+
+**What is left, and why no fix can work.** Take two runs. In one, three nodes lose power just after a backup, and start again. In the other the cluster moves on, the backup is restored, and no message of the later nodes arrives for
+some time: they are paused or cut off, have never had these addresses, or are refused for an old secret, other providers or a folder from before ids. Until a message arrives the three have the same disks and hear the same things in both runs, so they act alike.
+In the first they must serve again by themselves, or a power cut would close the shop until an operator came. So they serve in the second too, whatever the length of their wait. Only a witness outside the backup could tell the runs apart, and Larkspur has none:
+the archive and Kafka are optional, and orders are accepted while they and the providers are down. `IdentityTest.andTheRestoredNodesServeNothingMeanwhile` pauses the later nodes, and is expected to fail.
+
+The same holds for a call that is more than three heartbeats late, and for two sides that start piecemeal and get their last nodes within a second or two of each other. They then serve side by side for up to 5 s.
+
+**Cost.** A cold start of a cluster of several nodes takes 3 s longer. The directory's leader dials each silent node once a second, for good, and so does a node that knows no leader, for up to 16 that have left. They log nothing when those don't answer.

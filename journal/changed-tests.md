@@ -265,3 +265,10 @@ The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a seco
 Nobody else has read these changes.
 Seeds 942, 9007493 and 9013863 never came to rest. A second disk was lost while a group was on two voters, and the simulated operator rebuilt the first node as the refusal of `gone` says. Two nodes on empty folders
 then stayed on hold, as the manual says they must. The operator now takes the runbook's next step after 40 s, and the run is judged as any other. The first guess, that an empty voter can't catch up from the only other one, was wrong. Seed 942 no longer plays that story.
+A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). Three tests had its old length built in. Their assertions are the same.
+
+| Test | Change |
+|---|---|
+| `IdentityTest.aRestoreFromBeforeAMove…` | The later nodes are paused for 6 s and not 3, so that the restored ones are still confirmed first |
+| `IdentityTest.andTheRestoredNodesServeNothingMeanwhile`, which is expected to fail | It looks after 60 s and not 3, so that no wait can hide the bug |
+| `BacklogLimitTest.bothBoundsHoldOnceTheLimitIsLowered…` | The sale begins 3 s after the restart, and so still just before the shards have leaders. Otherwise 360 orders lie waiting and come at once, which is more than one shard's share, and no order waits for a loan |

@@ -2,8 +2,11 @@ package larkspur.directory;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,8 @@ final class Addresses {
     private final Loop loop;
     private final Atlas atlas;
     private final Map<Integer, Claim> claims = new HashMap<>();
+    /** When each founder last said itself that it is where the map has it. */
+    private final Map<Integer, Claim> founders = new HashMap<>();
 
     Addresses(Loop loop, Atlas atlas) {
         this.loop = loop;
@@ -33,9 +38,42 @@ final class Addresses {
         return claim != null ? claim.peer : listed(node);
     }
 
+    /** The founders of which either the map or the settings have an old URL. */
+    List<Integer> sought() {
+        return IntStream.range(0, atlas.founding().founders().size())
+                .filter(this::isSought)
+                .boxed()
+                .toList();
+    }
+
+    /**
+     * Where such a founder has lately said that it is, or null. The map alone won't do: in a backup that was restored elsewhere it
+     * leads to the original's machines.
+     */
+    @Nullable
+    String ofSought(int founder) {
+        if (!isSought(founder)) {
+            return null;
+        }
+        forgetOld();
+        Claim claim = claims.getOrDefault(founder, founders.get(founder));
+        return claim == null ? null : claim.peer;
+    }
+
+    private boolean isSought(int founder) {
+        return !atlas.seats()
+                .get(founder)
+                .getProfile()
+                .getUrl()
+                .equals(atlas.founding().founders().get(founder).getUrl());
+    }
+
     void hear(int node, String peer) {
         if (peer.equals(listed(node))) {
             claims.remove(node);
+            if (node < atlas.founding().founders().size()) {
+                founders.put(node, new Claim(peer, loop.nanoTime(), true));
+            }
         } else if (listed(node) != null) {
             claims.put(node, new Claim(peer, loop.nanoTime(), true));
         }
@@ -47,11 +85,12 @@ final class Addresses {
                 claims.merge(node, new Claim(peer, loop.nanoTime(), false), (old, told) -> old.firstHand ? old : told));
     }
 
-    Map<Integer, String> toPassOn() {
+    Map<Integer, String> toPassOn(List<Integer> sought) {
         forgetOld();
-        return claims.entrySet().stream()
-                .filter(entry -> entry.getValue().firstHand)
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().peer));
+        return Stream.concat(
+                        claims.entrySet().stream().filter(entry -> entry.getValue().firstHand),
+                        founders.entrySet().stream().filter(entry -> sought.contains(entry.getKey())))
+                .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().peer, (claimed, _) -> claimed));
     }
 
     private @Nullable String listed(int node) {
@@ -61,6 +100,8 @@ final class Addresses {
     }
 
     private void forgetOld() {
-        claims.values().removeIf(claim -> loop.nanoTime() - claim.atNanos > LIFE.toNanos());
+        for (Map<Integer, Claim> heard : List.of(claims, founders)) {
+            heard.values().removeIf(claim -> loop.nanoTime() - claim.atNanos > LIFE.toNanos());
+        }
     }
 }

@@ -79,6 +79,12 @@ public final class Atlas {
                                 .noneMatch(berth -> Berths.nodesNeededBy(berth).contains(node)));
     }
 
+    /** Whether the node is still the one at its address. A gone node's may be a new one's by now. */
+    boolean keepsItsAddress(Seat seat) {
+        return seat.getState() != Seat.State.GONE
+                || seatAt(seat.getProfile().getUrl()).isEmpty();
+    }
+
     /** A URL keeps its number, until its disk is declared gone. */
     public Optional<Seat> seatAt(String url) {
         return seats.stream()

@@ -26,6 +26,8 @@ final class Courier {
     /** So the leader hears 200 heartbeats a second at most, however large the fleet. */
     private static final Duration PERIOD_PER_NODE = Duration.ofMillis(5);
 
+    private static final int RETIRED_ASKED_AT_ONCE = 16;
+
     private final Loop loop;
     private final Network network;
     private final RandomGenerator random;
@@ -37,6 +39,7 @@ final class Courier {
     private @Nullable Integer leader;
     private boolean answered;
     private long dueNanos;
+    private int retiredTurn;
 
     Courier(
             Loop loop,
@@ -111,6 +114,17 @@ final class Courier {
                 message.setFormat(FORMAT).setStamp(stamps.get()).build());
     }
 
+    /** Nodes that have left may have been restored, and be the cluster that is now in use. */
+    private void askRetired() {
+        List<Seat> retired = atlas.seats().stream()
+                .filter(seat -> atlas.hasRetired(seat.getNode()) && atlas.keepsItsAddress(seat))
+                .toList();
+        for (int count = 0; count < Math.min(RETIRED_ASKED_AT_ONCE, retired.size()); count++) {
+            retiredTurn = (retiredTurn + 1) % retired.size();
+            ask(retired.get(retiredTurn).getNode());
+        }
+    }
+
     private void step() {
         askedInThisStep.clear();
         if (loop.nanoTime() - dueNanos >= 0) {
@@ -127,6 +141,7 @@ final class Courier {
                         .filter(seat -> seat.getState() != Seat.State.GONE)
                         .limit(Founding.COPIES)
                         .forEach(seat -> ask(seat.getNode()));
+                askRetired();
             }
             answered = false;
             beat(contact());

@@ -3,8 +3,10 @@ package larkspur.directory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import larkspur.directory.v1.Berth;
@@ -52,7 +54,11 @@ public final class Directory {
     private final Courier courier;
     private final Petitions petitions;
     private final Inquiry inquiry;
+    private final ColdStartWait wait;
     private final ColdStarts coldStarts;
+    /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
+    private final Set<Integer> rivals = new HashSet<>();
+
     private BiFunction<GroupId, Store, Store.Leader> onLeading = (group, _) -> {
         throw new IllegalStateException(group + " was opened before the start");
     };
@@ -77,7 +83,8 @@ public final class Directory {
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
         this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
         this.petitions = new Petitions(self.loop(), self.random(), courier);
-        this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores);
+        this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, this::setGates);
+        this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
     }
 
@@ -85,12 +92,18 @@ public final class Directory {
         return vetting.stamp().toBuilder().setOnHold(inquiry.isHolding()).build();
     }
 
+    private void setGates() {
+        stores.holdGates(inquiry.isHolding() || wait.isOn());
+    }
+
     /** Opens the node's replicas. The function is called each time that one of them, the directory's aside, becomes the leader. */
     public void start(BiFunction<GroupId, Store, Store.Leader> onLeading) {
         this.onLeading = onLeading;
         stores.screenGates(() -> stamp().toByteString(), (from, stamp) -> admitsToGates(from, Stamp.parseFrom(stamp)));
+        setGates();
         inquiry.start();
         follow(atlas.seats(), atlas.berths());
+        wait.start();
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
         courier.start();
     }
@@ -143,6 +156,11 @@ public final class Directory {
     /** Where a node is reached, as HOST:PORT, or null if that is unknown. */
     public @Nullable String peerAddress(int node) {
         return addresses.of(node);
+    }
+
+    /** Where a founder is reached that has moved since this node's settings were made, or null if the settings count. */
+    public @Nullable String movedFounder(int founder) {
+        return addresses.ofSought(founder);
     }
 
     /** Takes a node's own word for where it is reached. */
@@ -267,6 +285,7 @@ public final class Directory {
     private Heartbeat heartbeat() {
         Heartbeat.Builder heartbeat = Heartbeat.newBuilder()
                 .setProfile(self.profile())
+                .addAllSought(addresses.sought())
                 .setShortOfDisk(self.shortOfDisk().getAsBoolean() || stores.refusesNewStores());
         List<Stores.ReplicaStatus> replicas = stores.status();
         if (rebuilding && isConfirmed() && replicas.stream().allMatch(Stores.ReplicaStatus::ready)) {
@@ -299,6 +318,7 @@ public final class Directory {
                     .formatted(from, message.getFormat(), Courier.FORMAT));
         }
         Stamp stamp = message.getStamp();
+        wait.hear(from, stamp);
         if (message.hasAbandoned()) {
             // A node's number may have gone to another process since.
             if (atlas.history().relationOf(message.getAbandoned()) == History.Relation.REACHED) {
@@ -315,9 +335,16 @@ public final class Directory {
                 message.hasVerdict()
                         ? message.getVerdict().getNews()
                         : message.getBriefing().getNews())) {
-            vetting.confirmBy(stamp);
+            confirmBy(stamp);
             inquiry.hear(from, stamp);
             act(from, stamp.getVersion(), message);
+        }
+    }
+
+    private void confirmBy(Stamp stamp) {
+        vetting.confirmBy(stamp);
+        if (isConfirmed()) {
+            wait.end();
         }
     }
 
@@ -325,7 +352,7 @@ public final class Directory {
         if (refuses(from, stamp)) {
             return false;
         }
-        vetting.confirmBy(stamp);
+        confirmBy(stamp);
         boolean admitted = vetting.admitsToGates(stamp);
         if (!admitted) {
             courier.ask(from);
@@ -344,10 +371,27 @@ public final class Directory {
         } else if (vetting.prevails(vetting.stamp(), stamp, from)) {
             dismiss(from, stamp);
         } else {
+            if (Vetting.isOlder(vetting.stamp(), stamp)) {
+                dismissOnceLed(from, stamp);
+            } else if (stamp.hasConfirmedMillis()) {
+                courier.ask(from);
+            }
             // The two may have no other reason to speak again.
             self.loop().schedule(Courier.heartbeatPeriod(atlas), () -> courier.ask(from));
         }
         return true;
+    }
+
+    /** Both may be serving, so it does not wait out a thaw: an answer to a new question shows that its directory works. */
+    private void dismissOnceLed(int node, Stamp stamp) {
+        if (rivals.add(node)) {
+            refresh(led -> {
+                rivals.remove(node);
+                if (led) {
+                    dismiss(node, stamp);
+                }
+            });
+        }
     }
 
     private void dismiss(int node, Stamp stamp) {
@@ -390,7 +434,7 @@ public final class Directory {
                 if (leading != null && version <= atlas.version()) {
                     leading.hear(from, version, message.getHeartbeat());
                 }
-                brief(from, version);
+                brief(from, version, message.getHeartbeat().getSoughtList());
                 if (version > atlas.version() || !atlas.hasCluster()) {
                     courier.ask(from);
                 }
@@ -426,10 +470,14 @@ public final class Directory {
         return keeper != null && keeper.isCurrent() ? keeper : null;
     }
 
-    /** Only the directory's replicas name a leader, so that an old rumour can't go round for ever. */
     private void brief(int node, long since) {
+        brief(node, since, List.of());
+    }
+
+    /** Only the directory's replicas name a leader, so that an old rumour can't go round for ever. */
+    private void brief(int node, long since, List<Integer> sought) {
         Briefing.Builder briefing =
-                Briefing.newBuilder().setNews(atlas.since(since)).putAllMoved(addresses.toPassOn());
+                Briefing.newBuilder().setNews(atlas.since(since)).putAllMoved(addresses.toPassOn(sought));
         Stores.Leadership leadership = stores.leadership(GROUP);
         if (leadership != null) {
             briefing.setLeader(leadership.node());

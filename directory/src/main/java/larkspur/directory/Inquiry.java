@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.directory.v1.Stamp;
-import larkspur.replication.Stores;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +44,7 @@ final class Inquiry {
     private final Courier courier;
     private final Petitions petitions;
     private final Vetting vetting;
-    private final Stores stores;
+    private final Runnable onEnd;
     private final Mark mark;
     private final boolean mapWasLost;
     private final Set<Integer> heardOffHold = new HashSet<>();
@@ -57,22 +56,20 @@ final class Inquiry {
     private long steps;
     private int stepsWithMap;
 
-    Inquiry(Resident self, Atlas atlas, Courier courier, Petitions petitions, Vetting vetting, Stores stores) {
+    Inquiry(Resident self, Atlas atlas, Courier courier, Petitions petitions, Vetting vetting, Runnable onEnd) {
         this.self = self;
         this.atlas = atlas;
         this.courier = courier;
         this.petitions = petitions;
         this.vetting = vetting;
-        this.stores = stores;
+        this.onEnd = onEnd;
         this.mark = Mark.onHold(self.disk());
         this.mapWasLost = MapFile.isLost(self.disk());
         this.holding = !atlas.hasCluster() || mapWasLost || mark.isSet();
     }
 
-    /** Call it before the replicas are placed. */
     void start() {
         if (holding) {
-            stores.holdGates(true);
             self.loop().execute(this::step);
         }
     }
@@ -118,7 +115,7 @@ final class Inquiry {
         if (holding && atlas.hasCluster() && isMapSafe()) {
             holding = false;
             mark.clear();
-            stores.holdGates(false);
+            onEnd.run();
         }
     }
 

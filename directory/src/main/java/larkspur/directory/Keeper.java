@@ -172,7 +172,7 @@ final class Keeper implements Store.Leader {
         }
         review++;
         callTheRoll();
-        callOnTheRetired();
+        callOnTheSilent();
         if (planIsOld) {
             planIsOld = false;
             goals = Planner.goals(atlas, shortOfDisk);
@@ -216,28 +216,21 @@ final class Keeper implements Store.Leader {
             if (believable && review - heardOf(seat.getNode()).review > lostAfter) {
                 change(seat.toBuilder().setState(Seat.State.LOST).build());
             }
-            // A founder with an empty disk may know of no node that is still here.
-            if (review > ABSENT_REVIEWS && (review + seat.getNode()) % ABSENT_REVIEWS == 0) {
-                audience.brief(seat.getNode(), Long.MAX_VALUE);
-            }
         }
     }
 
     /**
-     * Nodes that have left may be restored from a backup in which they were the whole cluster. They know of none that runs now, and
-     * would serve beside it for good. One is called at each review, and none more than once a heartbeat.
+     * Calls each once a heartbeat. A founder with an empty disk may know of no node that is still here. Nor do nodes that are restored
+     * from a backup in which they were the whole cluster, and they {@linkplain ColdStartWait wait} only a little for this call.
      */
-    private void callOnTheRetired() {
-        List<Seat> retired = atlas.seats().stream()
-                .filter(seat -> atlas.hasRetired(seat.getNode()) && !isPresent(seat.getNode()))
-                // A gone node's address may be a new one's by now.
-                .filter(seat ->
-                        atlas.seatAt(seat.getProfile().getUrl()).orElse(seat).equals(seat))
-                .toList();
-        int turn = (int) (review % Math.max(REVIEWS_PER_HEARTBEAT, retired.size()));
-        if (turn < retired.size()) {
-            audience.brief(retired.get(turn).getNode(), Long.MAX_VALUE);
-        }
+    private void callOnTheSilent() {
+        atlas.seats().stream()
+                .filter(seat -> (review + seat.getNode()) % REVIEWS_PER_HEARTBEAT == 0
+                        && !isPresent(seat.getNode())
+                        && atlas.keepsItsAddress(seat))
+                // Active nodes first get the time to find a new leader by themselves.
+                .filter(seat -> seat.getState() != Seat.State.ACTIVE || review > 2 * REVIEWS_PER_HEARTBEAT)
+                .forEach(seat -> audience.brief(seat.getNode(), Long.MAX_VALUE));
     }
 
     private static long countActive(List<Seat> seats) {

@@ -127,6 +127,14 @@ final class Vetting {
                                 && (!other.getLed() || one.getConfirmedMillis() > other.getConfirmedMillis())));
     }
 
+    /** Whether both are confirmed histories of one cluster, and the first has been in use for clearly longer. */
+    static boolean isOlder(Stamp one, Stamp other) {
+        return one.hasConfirmedMillis()
+                && other.hasConfirmedMillis()
+                && ClusterId.agree(one.getCluster(), other.getCluster())
+                && one.getConfirmedMillis() - other.getConfirmedMillis() > PROOF.toMillis();
+    }
+
     /**
      * Takes the stamp of a node whose map is apart from this one's. Neither history can be confirmed while its directory's replicas
      * wait for each other at their gates. So a replica gives up if most of its group goes on showing it one other history.

@@ -1,6 +1,7 @@
 package larkspur.directory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -13,12 +14,14 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Folders that are empty, of another cluster, or left out of a restore. */
 class IdentityTest {
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+    private static final List<Integer> LATER = List.of(3, 4, 5);
 
     private static void assertNoneTakesPart(Town town, List<Integer> nodes) {
         assertThat(nodes)
@@ -385,6 +388,25 @@ class IdentityTest {
     }
 
     @Test
+    void aFoundersStandInIsDialledWhereItIsForAsLongAsItIsHeardThere() {
+        Town town = new Town(1, 6);
+        town.destroy(5);
+        town.standIns.add(5);
+        town.cluster.start(5);
+        town.awaitSettledOn(0, 1, 2, 3, 4, 5);
+        town.run(70);
+        town.cluster.kill(1);
+        town.cluster.start(1);
+        town.run(5);
+        assertThat(FOUNDERS).map(node -> town.directory(node).movedFounder(5)).containsOnly("stand-in5");
+        assertThat(town.directory(1).movedFounder(4)).isNull();
+
+        town.cluster.kill(5);
+        town.run(70);
+        assertThat(FOUNDERS).allMatch(node -> town.directory(node).movedFounder(5) == null);
+    }
+
+    @Test
     void theIdOutlastsDamageToItsFile() {
         Town town = new Town(1, 1);
         town.cluster.kill(0);
@@ -431,9 +453,104 @@ class IdentityTest {
         town.restore(backup, FOUNDERS);
         List.of(3, 4, 5).forEach(node -> town.cluster.process(node).pause());
         FOUNDERS.forEach(town.cluster::start);
-        town.run(3);
+        town.run(6);
         List.of(3, 4, 5).forEach(node -> town.cluster.process(node).resume());
         town.run(15);
+        assertThat(town.stopped).containsOnlyKeys(FOUNDERS);
+    }
+
+    /** The founders are drained, or gone, or were repaired away one by one. */
+    private static Town restoredFromBeforeAMove(long seed, Seat.State founders) {
+        Town town = new Town(seed, 3);
+        town.run(2);
+        Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
+        if (founders == Seat.State.LOST) {
+            LATER.forEach(node -> town.join(0, node));
+            for (int node : FOUNDERS) {
+                town.run(20);
+                town.cluster.kill(node);
+                town.awaitSettledOn(IntStream.range(node + 1, 6).boxed().toArray(Integer[]::new));
+            }
+        } else {
+            DirectoryTest.movedHouse(town);
+        }
+        FOUNDERS.forEach(town.cluster::kill);
+        town.run(5);
+        FOUNDERS.stream()
+                .filter(_ -> founders == Seat.State.GONE)
+                .forEach(node -> town.submit(3, Command.newBuilder().setDeclareGone(node)));
+        // Two clusters would count against each other.
+        town.idle = true;
+        town.run(10);
+        town.restore(backup, FOUNDERS);
+        return town;
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DRAINING", "LOST"})
+    void theRestoredNodesServeNothingBesideLaterOnesThatReachThem(Seat.State founders) {
+        for (int seed = 1; seed <= 3; seed++) {
+            Town town = restoredFromBeforeAMove(seed, founders);
+            town.leaders.clear();
+            FOUNDERS.forEach(town.cluster::start);
+            town.run(4);
+            assertThat(town.leaders).doesNotContainAnyElementsOf(FOUNDERS);
+            town.run(20);
+            assertThat(FOUNDERS)
+                    .allMatch(node -> town.atlas(node)
+                            .history()
+                            .eras()
+                            .equals(town.atlas(3).history().eras()));
+        }
+    }
+
+    @Test
+    void norIfTheyWereDeclaredGone() {
+        Town town = restoredFromBeforeAMove(1, Seat.State.GONE);
+        town.leaders.clear();
+        FOUNDERS.forEach(town.cluster::start);
+        assertThatThrownBy(() -> town.run(4)).hasMessageContaining("has been declared gone");
+        assertThat(town.leaders).doesNotContainAnyElementsOf(FOUNDERS);
+    }
+
+    @Test
+    void andStopNoLaterNodeThatRestartsMeanwhile() {
+        for (int seed = 1; seed <= 3; seed++) {
+            Town town = restoredFromBeforeAMove(seed, Seat.State.DRAINING);
+            int follower = town.cluster.stores(3).leadership(Directory.GROUP).node() == 5 ? 4 : 5;
+            town.cluster.kill(follower);
+            FOUNDERS.forEach(town.cluster::start);
+            town.run(2);
+            town.cluster.start(follower);
+            town.run(20);
+            assertThat(town.stopped).isEmpty();
+        }
+    }
+
+    /** The later nodes start this many seconds after the restored ones. */
+    @ParameterizedTest
+    @CsvSource({"DRAINING, 0", "DRAINING, 2", "DRAINING, 10", "GONE, 0", "GONE, 10"})
+    void laterNodesThatStartWithThemOrAfterThemServeNothing(Seat.State founders, int delay) {
+        Town town = restoredFromBeforeAMove(1, founders);
+        LATER.forEach(town.cluster::kill);
+        town.run(5);
+        town.leaders.clear();
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(delay);
+        LATER.forEach(town.cluster::start);
+        town.run(30);
+        assertThat(town.leaders).doesNotContainAnyElementsOf(LATER);
+        assertThat(town.stopped).containsOnlyKeys(LATER);
+    }
+
+    @Test
+    void restoredNodesThatWereOutOfReachStopAtTheFirstCall() {
+        Town town = restoredFromBeforeAMove(1, Seat.State.DRAINING);
+        town.apart.addAll(FOUNDERS);
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(20);
+        town.apart.clear();
+        town.run(2);
         assertThat(town.stopped).containsOnlyKeys(FOUNDERS);
     }
 
@@ -447,7 +564,7 @@ class IdentityTest {
         DirectoryTest.movedHouse(town).restore(backup, FOUNDERS);
         List.of(3, 4, 5).forEach(node -> town.cluster.process(node).pause());
         FOUNDERS.forEach(town.cluster::start);
-        town.run(3);
+        town.run(60);
         assertNoneTakesPart(town, FOUNDERS);
     }
 

@@ -53,6 +53,15 @@ final class Town {
     /** These nodes start at other addresses than they joined with. */
     final Set<Integer> moved = new HashSet<>();
 
+    /** These founders start at another URL and address than the settings name. */
+    final Set<Integer> standIns = new HashSet<>();
+
+    /** These nodes reach only each other. */
+    final Set<Integer> apart = new HashSet<>();
+
+    /** The nodes that have begun to lead a group other than the directory. */
+    final Set<Integer> leaders = new HashSet<>();
+
     /** The groups commit nothing meanwhile. */
     boolean idle;
     /** The directory's replicas don't hear each other meanwhile. */
@@ -99,7 +108,12 @@ final class Town {
     }
 
     private Network withHandshake(int from, Network network) {
-        return new Tap(network, (to, _, message) -> !leaversMustShowTheId || shakesHands(from, to) ? message : null);
+        return new Tap(
+                network,
+                (to, _, message) ->
+                        apart.contains(from) == apart.contains(to) && (!leaversMustShowTheId || shakesHands(from, to))
+                                ? message
+                                : null);
     }
 
     private boolean shakesHands(int from, int to) {
@@ -125,6 +139,15 @@ final class Town {
         return true;
     }
 
+    private Profile ownProfile(int node) {
+        return standIns.contains(node)
+                ? Profile.newBuilder()
+                        .setUrl("stand-in" + node)
+                        .setPeer("stand-in" + node)
+                        .build()
+                : profile(node).toBuilder().setPeer(peerOf(node)).build();
+    }
+
     private String peerOf(int node) {
         return moved.contains(node) ? "elsewhere" + node : "";
     }
@@ -147,7 +170,7 @@ final class Town {
                 founding,
                 new Resident(
                         node,
-                        profile(node).toBuilder().setPeer(peerOf(node)).build(),
+                        ownProfile(node),
                         process.loop(),
                         withHandshake(node, process.network()),
                         simulation.newRandom(),
@@ -263,6 +286,7 @@ final class Town {
             this.group = group;
             this.store = store;
             this.process = process;
+            leaders.add(process.node());
             process.loop().execute(this::count);
         }
 

@@ -266,9 +266,8 @@ final class NodeProcess {
                 .ifPresent(map -> loop.execute(() -> node.directory().takeWelcome(map)));
         new FolderWatch(settings.dataDir()).start(reason -> halt(reason, NettyLoop.EXIT_INTERNAL_ERROR));
 
-        network.locateOthers(id -> Optional.ofNullable(node.directory().peerAddress(id))
-                .map(NodeProcess::peer)
-                .orElse(null));
+        network.locateOthers(id -> peerOrNull(node.directory().peerAddress(id)));
+        network.locateMoved(id -> peerOrNull(node.directory().movedFounder(id)));
         network.knowLeavers(node.directory().atlas()::hasLeft);
         list.start(() -> node.directory().atlas().seats());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -309,6 +308,10 @@ final class NodeProcess {
 
     private static InetSocketAddress peer(String address) {
         return Checks.address("--peer", address);
+    }
+
+    private static @Nullable InetSocketAddress peerOrNull(@Nullable String address) {
+        return address == null ? null : peer(address);
     }
 
     /** Nothing is handed over, since peers no longer hear this process. A restart would only stop the other one. */

@@ -100,6 +100,8 @@ class BacklogLimitTest {
             assertThat(moving(world)).isZero();
             world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             world.fleet.setBacklogLimit(LIMIT);
+            // The sale begins as the nodes end their wait for later ones, before any shard has a leader.
+            world.simulation.runFor(Duration.ofSeconds(3));
 
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 4, busiestShare);
             assertThat(beforeTheFirstRefusal(placings)).isGreaterThanOrEqualTo(LIMIT * 9L / 10);

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -46,6 +47,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     private final Channel listener;
     private List<InetSocketAddress> listed;
     private IntFunction<@Nullable InetSocketAddress> others = _ -> null;
+    private IntFunction<@Nullable InetSocketAddress> moved = _ -> null;
     private IntConsumer unreachable = _ -> {};
     private Consumer<String> duplicate = this::warn;
     private long beats;
@@ -168,6 +170,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
         others = addresses;
     }
 
+    /** Says where a listed node has moved to, or null if the list counts. */
+    public void locateMoved(IntFunction<@Nullable InetSocketAddress> addresses) {
+        moved = addresses;
+    }
+
     /**
      * Says which nodes have left the cluster. It is no cause for a warning if one can't be reached, and whoever is dialled at its
      * address must already be of this cluster.
@@ -178,7 +185,9 @@ public final class PeerNetwork implements Network, AutoCloseable {
 
     @Nullable
     InetSocketAddress addressOf(int node) {
-        return node < listed.size() ? listed.get(node) : others.apply(node);
+        return node < listed.size()
+                ? Objects.requireNonNullElse(moved.apply(node), listed.get(node))
+                : others.apply(node);
     }
 
     @Nullable
