@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
@@ -77,6 +78,11 @@ public final class Atlas {
                 && (stateOf(node) == Seat.State.GONE
                         || berths.values().stream()
                                 .noneMatch(berth -> Berths.nodesNeededBy(berth).contains(node)));
+    }
+
+    /** Differs between two nodes that were given this number, before and after a restore. Empty if the map has no such node. */
+    public OptionalLong eraOfSeat(int node) {
+        return node < seats.size() ? OptionalLong.of(seats.get(node).getEra()) : OptionalLong.empty();
     }
 
     /** Whether the node is still the one at its address. A gone node's may be a new one's by now. */

@@ -51,6 +51,7 @@ final class Commands {
         return new Granted(Seat.newBuilder()
                 .setNode(atlas.seats().size())
                 .setProfile(profile)
+                .setEra(atlas.history().era().getId())
                 .build());
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
@@ -575,9 +576,13 @@ class IdentityTest {
         DirectoryTest.movedHouse(town).restore(backup);
         FOUNDERS.forEach(town.cluster::start);
         town.awaitSettledOn(0, 1, 2);
+        OptionalLong leftOut = town.atlas(3).eraOfSeat(3);
         town.cluster.disk(3).wipe();
         town.join(0, 3);
         town.awaitSettledOn(0, 1, 2, 3);
+        assertThat(town.atlas(3).eraOfSeat(3))
+                .isEqualTo(town.atlas(0).eraOfSeat(3))
+                .isNotEqualTo(leftOut);
         List.of(0, 1, 2, 3).forEach(town.cluster::kill);
         IntStream.range(0, 6).forEach(town.cluster::start);
         town.run(30);

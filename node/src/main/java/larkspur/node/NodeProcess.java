@@ -268,6 +268,7 @@ final class NodeProcess {
 
         network.locateOthers(id -> peerOrNull(node.directory().peerAddress(id)));
         network.locateMoved(id -> peerOrNull(node.directory().movedFounder(id)));
+        network.knowSeats(node.directory().atlas()::eraOfSeat);
         network.knowLeavers(node.directory().atlas()::hasLeft);
         list.start(() -> node.directory().atlas().seats());
         PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

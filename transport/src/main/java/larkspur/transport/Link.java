@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import larkspur.transport.v1.Duplicate;
 import larkspur.transport.v1.Hello;
 import larkspur.transport.v1.Ping;
@@ -50,6 +51,7 @@ final class Link extends ByteToMessageDecoder {
     private byte @Nullable [] otherHello;
     private @Nullable Peer peer;
     private Incarnation incarnation = Incarnation.UNKNOWN;
+    private OptionalLong seat = OptionalLong.empty();
     private boolean established;
     private boolean owesAnswer;
     private boolean awaitsAnswer;
@@ -64,7 +66,9 @@ final class Link extends ByteToMessageDecoder {
         this.dialled = dialledPeer != null;
         this.peer = dialledPeer;
         this.openedNanos = network.loop.nanoTime();
-        Hello hello = network.credentials.newHello();
+        Hello.Builder greeting = network.credentials.newHello().toBuilder();
+        network.seats.apply(network.self).ifPresent(greeting::setSeat);
+        Hello hello = greeting.build();
         this.ownHello = hello.toByteArray();
         send(Frame.encode(Frame.HELLO, hello));
     }
@@ -80,6 +84,19 @@ final class Link extends ByteToMessageDecoder {
     /** Tells the peer's process from its earlier ones. */
     Incarnation incarnation() {
         return incarnation;
+    }
+
+    /** Whether the peer's number has gone to another node since it was given it. */
+    boolean isUnseated() {
+        OptionalLong known = peer == null ? OptionalLong.empty() : network.seats.apply(peer.node);
+        return seat.isPresent() && known.isPresent() && !seat.equals(known);
+    }
+
+    /** Whether its process is the one to stop, if the other link's runs too. */
+    boolean yieldsTo(Link other) {
+        return (isUnseated() == other.isUnseated() || incarnation.equals(other.incarnation))
+                ? incarnation.startedBefore(other.incarnation)
+                : isUnseated();
     }
 
     long unsentBytes() {
@@ -200,6 +217,7 @@ final class Link extends ByteToMessageDecoder {
         peer = claimed;
         otherHello = bytes;
         incarnation = new Incarnation(hello.getStartedMillis(), hello.getIncarnation());
+        seat = hello.hasSeat() ? OptionalLong.of(hello.getSeat()) : OptionalLong.empty();
         if (dialled) {
             sendProof(bytes);
         }

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Two processes may claim the node's number. One that started later takes the place of the current one at once. One that
  * started earlier is not heard while the current one is pinged: an answer shows that both run, and the earlier is told to stop.
- * Without an answer the current link ends, so a lone process gets in whatever its clock says.
+ * Without an answer the current link ends, so a lone process gets in whatever its clock says. A node that a restore has left out counts as
+ * earlier than the one that has its number now.
  */
 final class Peer {
     private static final Logger LOG = LoggerFactory.getLogger(Peer.class);
@@ -85,7 +86,7 @@ final class Peer {
         if (link.equals(attempt)) {
             endAttempt();
         }
-        if (current != null && link.incarnation().startedBefore(current.incarnation())) {
+        if (current != null && link.yieldsTo(current)) {
             contenders.put(++pings, link);
             current.send(Frame.PING, Ping.newBuilder().setNumber(pings).build());
             return;
@@ -117,13 +118,14 @@ final class Peer {
     void answeredPing(Link link, Ping ping) {
         Link earlier = contenders.get(ping.getNumber());
         if (earlier != null) {
-            network.warn("Two processes run as node %d, on %s and on %s. The first started earlier, and is told to stop"
+            network.warn("Two processes run as node %d, on %s and on %s. The first is told to stop"
                     .formatted(node, earlier.host(), link.host()));
             earlier.send(
                     Frame.DUPLICATE,
                     Duplicate.newBuilder()
                             .setStartedMillis(link.incarnation().startedMillis())
                             .setHost(link.host())
+                            .setUnseated(earlier.isUnseated() && !link.isUnseated())
                             .build());
         }
     }

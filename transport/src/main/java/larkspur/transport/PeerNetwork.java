@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -38,6 +39,7 @@ public final class PeerNetwork implements Network, AutoCloseable {
     final byte[] scratch = new byte[Outflow.PACK_BYTES];
 
     IntPredicate hasLeft = _ -> false;
+    IntFunction<OptionalLong> seats = _ -> OptionalLong.empty();
 
     private final Map<Integer, Peer> peers = new HashMap<>();
     private final Map<Integer, Receiver> receivers = new HashMap<>();
@@ -183,6 +185,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
         hasLeft = nodes;
     }
 
+    /** Says what tells each node from another that once had its number. Of two such processes the other stops, whichever is later. */
+    public void knowSeats(IntFunction<OptionalLong> marks) {
+        seats = marks;
+    }
+
     @Nullable
     InetSocketAddress addressOf(int node) {
         return node < listed.size()
@@ -240,9 +247,11 @@ public final class PeerNetwork implements Network, AutoCloseable {
     }
 
     void foundDuplicate(int witness, Duplicate other) {
-        loop.guard(() -> duplicate.accept(
-                "Node %d hears another process as node %d, on %s, which started at %s and so later than this one"
-                        .formatted(witness, self, other.getHost(), Instant.ofEpochMilli(other.getStartedMillis()))));
+        String claim = other.getUnseated()
+                ? "has that number in its map. A restore has left this node out, so start it on a new, empty folder"
+                : "started at %s and so later than this one".formatted(Instant.ofEpochMilli(other.getStartedMillis()));
+        loop.guard(() -> duplicate.accept("Node %d hears another process as node %d, on %s, which %s"
+                .formatted(witness, self, other.getHost(), claim)));
     }
 
     void closeLinks() {

@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -174,6 +175,29 @@ class PeerNetworkTest {
         assertThat(toldLater).isEmpty();
         assertThat(List.copyOf(heard).stream().dropWhile(line -> !line.equals("0>1 last")))
                 .doesNotContain("0>1 earlier");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butALaterOneWhoseNumberHasGoneToAnotherNode(boolean leftOutFirst) {
+        PeerNetwork witness = start(1);
+        List<String> told = new CopyOnWriteArrayList<>();
+        PeerNetwork sound = startAsZero(loop, NOON, told);
+        PeerNetwork leftOut = startAsZero(loop, NOON.plusSeconds(1), told);
+        loop.call(() -> {
+            witness.knowSeats(_ -> OptionalLong.of(2));
+            sound.knowSeats(_ -> OptionalLong.of(2));
+            leftOut.knowSeats(_ -> OptionalLong.of(1));
+            return witness;
+        });
+        sendUntilHeard(leftOutFirst ? leftOut : sound, "first");
+        await().atMost(Rig.PATIENCE).until(() -> {
+            send(sound, 1, "sound");
+            send(leftOut, 1, "left out");
+            return !told.isEmpty();
+        });
+        sendUntilHeard(sound, "last");
+        assertThat(told).allSatisfy(notice -> assertThat(notice).contains("A restore has left this node out"));
     }
 
     @Test
