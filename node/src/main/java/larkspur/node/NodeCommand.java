@@ -100,7 +100,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws Exception {
-        Optional<Archive.Setup> archive = checked(() -> archiveOptions.setup(dataDir));
+        Optional<Archive.Setup> archive = checked(this::archive);
         Feed.Setup feed = checked(feedOptions::setup);
         OptionalLong diskLimitBytes = checked(archiveOptions::diskLimitBytes);
         DataFolder.makePrivate(dataDir);
@@ -145,6 +145,12 @@ public final class NodeCommand implements Callable<Integer> {
                     welcome.getConfirmed());
         }
         return 0;
+    }
+
+    Optional<Archive.Setup> archive() {
+        Optional<Archive.Setup> archive = archiveOptions.setup(dataDir);
+        Optional.ofNullable(archiveOptions.endpoint).ifPresent(tls::checkBucket);
+        return archive;
     }
 
     private static boolean showsClusterAtWork(Optional<Welcome> answer) {

@@ -31,7 +31,7 @@ final class TlsOptions {
     @Option(
             names = "--allow-plaintext",
             description =
-                    "Listen, and call providers, beyond loopback without TLS. The network can then read keys, orders and payment tokens.")
+                    "Listen, and call providers or a bucket, beyond loopback without TLS. The network can then read keys, orders and payment tokens.")
     private boolean allowPlaintext;
 
     /** Reads no file. */
@@ -61,12 +61,21 @@ final class TlsOptions {
     }
 
     void checkProvider(String option, URI url) {
+        requirePrivate(option, url, "payment tokens and addresses");
+    }
+
+    void checkBucket(URI endpoint) {
+        requirePrivate("--archive-endpoint", endpoint, "customers' names and addresses");
+    }
+
+    private void requirePrivate(String option, URI url, String secrets) {
         require(
                 Urls.hasTls(url) || allowPlaintext || isLoopback(new InetSocketAddress(url.getHost(), 0)),
-                "%s: %s may reach beyond this machine, and payment tokens and addresses would travel unencrypted."
-                        + " Write https:// for a provider that has TLS, or give --allow-plaintext",
+                "%s: %s may reach beyond this machine, and %s would travel unencrypted."
+                        + " Write https:// if it has TLS, or give --allow-plaintext",
                 option,
-                url);
+                url,
+                secrets);
     }
 
     Security open(Profile profile) {
