@@ -142,10 +142,11 @@ final class Backups {
                 .toList();
     }
 
-    /** The judge holds an order to every capture that was received, but no look-up shows one that got no verdict. */
+    /** The judge holds an order to every capture that was received, but no look-up shows one that got no verdict and had no effect. */
     private boolean isUntraceableCapture(Call call) {
         return call.getOperation().equals("capture")
                 && isForgotten(call.getReceivedMicros())
+                && !call.getExecuted()
                 && !Set.of("captured", "no_hold").contains(call.getResult());
     }
 

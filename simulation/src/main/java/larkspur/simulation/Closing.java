@@ -180,11 +180,12 @@ final class Closing {
         List<Exchange> replays = Stream.concat(
                         world.clients.acceptedReplays().stream(), world.backups.jobsInCopies().stream())
                 .toList();
-        Excuses excuses = new Excuses(world.backups, replays);
+        TakenLetters taken = world.fleet.leaders().takenLetters();
+        Excuses excuses = new Excuses(world.backups, replays, taken);
         long share = world.plan.backlogLimit() / world.plan.shards();
         for (Backups.Cut cut : world.backups.cuts()) {
             failures.addAll(cut.of(world.clients.history(), world.providers.calls())
-                    .judgeUnfinished(terms(share), new Excuses(cut.earlier(), replays)::covers, world.story));
+                    .judgeUnfinished(terms(share), new Excuses(cut.earlier(), replays, taken)::covers, world.story));
         }
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();

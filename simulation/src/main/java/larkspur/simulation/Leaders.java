@@ -81,6 +81,7 @@ final class Leaders {
     private final Poison poison;
     private final Story story;
     private final Cues cues;
+    private final TakenLetters takenLetters;
     private final Map<GroupId, Term> newest = new HashMap<>();
     private final Map<GroupId, Assignment> assignments = new HashMap<>();
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
@@ -91,6 +92,11 @@ final class Leaders {
         this.plant = plant;
         this.story = story;
         this.cues = cues;
+        this.takenLetters = new TakenLetters(story);
+    }
+
+    TakenLetters takenLetters() {
+        return takenLetters;
     }
 
     /** The same stores, which now report each term that they serve. */
@@ -101,7 +107,9 @@ final class Leaders {
                 notice(process.node(), id, assignment);
                 stores.place(id, assignment, store -> {
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
-                    Store given = id.equals(Directory.GROUP) ? store : poison.lace(plant.store(store, process.loop()));
+                    Store given = id.equals(Directory.GROUP)
+                            ? store
+                            : takenLetters.watch(poison.lace(plant.store(store, process.loop())));
                     Term term = new Term(number, process, store, onLeading.apply(given));
                     // A node that was frozen may begin to serve a term that is long over.
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);

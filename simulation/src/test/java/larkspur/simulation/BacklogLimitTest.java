@@ -15,6 +15,7 @@ import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both bounds of the limit, on 24 shards with payment down. {@link Closing} holds every run to the upper one. */
 class BacklogLimitTest {
@@ -105,6 +106,21 @@ class BacklogLimitTest {
 
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 4, busiestShare);
             assertThat(beforeTheFirstRefusal(placings)).isGreaterThanOrEqualTo(LIMIT * 9L / 10);
+            assertThat(moving(world)).isLessThanOrEqualTo(LIMIT);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "each shard keeps a part of its new share", withExceptions = AssertionError.class)
+    void aBacklogThatIsJustUnderALoweredLimitDoesNotPassIt() {
+        run(3, 100 * LIMIT, world -> {
+            sell(world, SECONDS_TO_FILL - 1, 1);
+            sell(world, 1, 0.9);
+            world.simulation.runFor(Duration.ofSeconds(5));
+            world.fleet.setBacklogLimit(LIMIT);
+            world.simulation.runFor(Duration.ofSeconds(10));
+            sell(world, 4, 0);
+
             assertThat(moving(world)).isLessThanOrEqualTo(LIMIT);
         });
     }
