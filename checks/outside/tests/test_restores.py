@@ -13,7 +13,7 @@ from outside.record import Call, Entry, Fault, Intent, Record, Restore, Stock, d
 from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
 from .test_judge import judge
 
-UNCHECKED = STUCK | {"version": 10, "hold": "unknown", "charge": "unknown"}
+UNCHECKED = STUCK | {"version": 10, "status": "replaying", "replays": 1, "hold": "unknown", "charge": "unknown"}
 RETRACED = CONFIRMED | {"version": 11, "replays": 1}
 
 
@@ -132,6 +132,11 @@ class RestoreTest(unittest.TestCase):
     def test_a_forgotten_capture_may_not_be_denied(self) -> None:
         record = restored_record()
         record.calls.append(read(51, "slow", **STUCK))
+        self.assertIn("P12", broken(record))
+
+    def test_a_stuck_order_may_not_doubt_its_charge(self) -> None:
+        record = restored_record()
+        record.calls.append(read(51, "slow", **STUCK | {"version": 12, "hold": "unknown", "charge": "unknown"}))
         self.assertIn("P12", broken(record))
 
     def test_a_hold_voided_since_the_copy_may_not_be_claimed(self) -> None:

@@ -95,6 +95,8 @@ def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator
     view, before = seen.view, seen.start - slack_s
     if view.charge == "uncharged" and any(e.operation == "capture" and e.received < before for e in order.entries):
         yield "charge"
+    if view.status == "stuck" and view.charge == "unknown":
+        yield "that a stuck order is uncharged"
     if view.hold == "none":
         replayed_since = order.audited and order.audited.replays > view.replays
         replayed_since = replayed_since or any(c.end > seen.start for c in evidence.forgotten_requests("replay", order))

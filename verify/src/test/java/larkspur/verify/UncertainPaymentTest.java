@@ -100,7 +100,8 @@ class UncertainPaymentTest {
                         accepted()
                                 .read(60_000, unchecked(stuck(), 9))
                                 .end(stuck().setHold("none"))
-                                .allowingStuck()),
+                                .allowingStuck(),
+                        P12),
                 breaks(
                         "stuck and never checked",
                         accepted().end(unchecked(stuck(), 10)).allowingStuck(),

@@ -51,9 +51,6 @@ final class Honesty {
         if (end != null && isBehind(order, end)) {
             findings.flag(P15, order, "the ledgers are done with it, but it still shows " + Words.of(end.order()));
         }
-        if (end != null && end.is("stuck") && !end.knowsCharge()) {
-            findings.flag(P12, order, "it ended stuck without knowing its charge: " + Words.of(end.order()));
-        }
     }
 
     /** Only a restart makes the pipeline unsure of a charge, and only for the orders that it had by then. */
@@ -73,7 +70,7 @@ final class Honesty {
     /** What the sighting denies, although the ledger has it. */
     private static @Nullable String denied(OrderEvidence order, Sighting sighting, Terms terms) {
         SeenOrder seen = sighting.order();
-        if (sighting.is("stuck") && sighting.knowsCharge() && !seen.getCharge().equals("uncharged")) {
+        if (sighting.is("stuck") && !seen.getCharge().equals("uncharged")) {
             return "a stuck order must be uncharged";
         }
         for (Call call : order.calls()) {
