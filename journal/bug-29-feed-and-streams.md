@@ -71,6 +71,18 @@ A service is forgotten only when every node of the shard is heard to be without 
 
 **Cost.** Four small messages a second to each such peer, always. During a roll-out an old leader writes every event to disk. A service's new version still handles only what it leads: the old one has had the rest.
 
+### If its only node left the shard
+
+**Found by** an independent model tester of the API's edge, by reading. It was reproduced on simulated nodes only, since no release has an optional service.
+
+**Cause.** Once that node was repaired away, all of the shard's nodes were without the service, as after going back. The events that had been kept for it were deleted.
+
+**Fix.** While a shard's nodes differ, each store also commits which of them run every service. It forgets a service only if one of those is still among its nodes.
+
+**Tests.** `LoyaltyTest.itHearsOfOneThoughTheOnlyNodeThatRunsItLeavesTheShard`, and `norOnceTheOnlyNodeThatRanItHasGoneBack`.
+
+**Cost.** A shard can't know whether such a roll-out will go on. If it is given up, the shard keeps every event, and in the end refuses orders for want of disk, until one of its nodes has run the service. Its leader logs that.
+
 ## A restored sender's events are dropped as repeats
 
 This is one service restored alone, which bug 37 covers.

@@ -58,6 +58,8 @@ class LoyaltyTest {
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, this::boot);
     private final Map<Integer, Doors> doors = new HashMap<>();
     private boolean released = true;
+    /** The shard's nodes, as the map has them. */
+    private List<Integer> placed = NODES;
 
     @Test
     void eachConfirmedOrderCountsOnceThoughNodesLosePower() {
@@ -138,10 +140,46 @@ class LoyaltyTest {
     }
 
     @Test
+    void itHearsOfOneThoughTheOnlyNodeThatRunsItLeavesTheShard() {
+        released = false;
+        NODES.forEach(cluster::start);
+        simulation.runFor(MINUTE);
+        restart(2, true);
+        restart(0, false);
+        cluster.kill(2);
+        place("ada", "during");
+        simulation.runFor(MINUTE);
+        placed = List.of(0, 1);
+        simulation.runFor(MINUTE);
+
+        placed = NODES;
+        restart(2, true);
+        restart(1, true);
+        restart(0, true);
+
+        assertThat(points("ada")).isEqualTo(10);
+    }
+
+    @Test
     void nothingIsKeptForItOnceNoNodeRunsIt() {
         NODES.forEach(cluster::start);
         simulation.runFor(MINUTE);
         NODES.forEach(node -> restart(node, false));
+        place("ada", "without");
+        simulation.runFor(MINUTE);
+
+        NODES.forEach(node -> restart(node, true));
+
+        assertThat(points("ada")).isZero();
+    }
+
+    @Test
+    void norOnceTheOnlyNodeThatRanItHasGoneBack() {
+        released = false;
+        NODES.forEach(cluster::start);
+        simulation.runFor(MINUTE);
+        restart(2, true);
+        restart(2, false);
         place("ada", "without");
         simulation.runFor(MINUTE);
 
@@ -225,7 +263,7 @@ class LoyaltyTest {
         throw new AssertionError("the shard never answered");
     }
 
-    private record OneGroup() implements Placement {
+    private final class OneGroup implements Placement {
         @Override
         public int shards() {
             return 1;
@@ -238,7 +276,7 @@ class LoyaltyTest {
 
         @Override
         public List<Integer> nodesOf(GroupId group) {
-            return NODES;
+            return placed;
         }
     }
 

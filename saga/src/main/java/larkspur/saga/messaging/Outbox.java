@@ -126,7 +126,7 @@ public final class Outbox {
     }
 
     public void upkeep() {
-        header.noteServices(roster.update(store.id().shard(), header.services()));
+        roster.update(store.id().shard(), header);
         relays.forEach(Relay::upkeep);
         trim();
     }

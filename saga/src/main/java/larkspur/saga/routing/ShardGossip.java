@@ -63,6 +63,12 @@ public final class ShardGossip {
                         .toList();
     }
 
+    /** Whether that is the node's word. */
+    public boolean says(int node, String text) {
+        Word word = words.get(node);
+        return word != null && word.text.equals(text);
+    }
+
     private void repeat() {
         long now = world.loop().nanoTime();
         words.values().removeIf(word -> now - word.heardNanos > REMEMBERED.toNanos());

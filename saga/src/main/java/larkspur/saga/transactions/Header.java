@@ -42,6 +42,7 @@ public final class Header {
     private long trimmed;
     private long lastTask;
     private int services;
+    private List<Integer> upgradedNodes;
     private boolean changed;
 
     Header(Loop loop, Rows rows, boolean coldStart, Runnable requestSeal) {
@@ -62,6 +63,7 @@ public final class Header {
         this.stopped = new ArrayList<>(row.getOutbox().getStoppedList());
         this.lastTask = row.getLastTask();
         this.services = row.getServices();
+        this.upgradedNodes = row.getUpgradedNodesList();
         // A store that has never counted its incarnations may have had cold starts that nobody noticed.
         boolean reborn = coldStart || row.getIncarnation() == 0;
         this.incarnation = row.getIncarnation() + (reborn ? 1 : 0);
@@ -152,10 +154,16 @@ public final class Header {
         return services;
     }
 
-    public void noteServices(int known) {
-        if (known != services) {
+    /** The nodes that were last heard to run all of those, while others did not. */
+    public List<Integer> upgradedNodes() {
+        return upgradedNodes;
+    }
+
+    public void noteServices(int known, List<Integer> upgraded) {
+        if (known != services || !upgraded.equals(upgradedNodes)) {
             change();
             services = known;
+            upgradedNodes = upgraded;
         }
     }
 
@@ -186,6 +194,7 @@ public final class Header {
                         .setReconcileUpTo(reconcileUpTo))
                 .setLastTask(lastTask)
                 .setServices(services)
+                .addAllUpgradedNodes(upgradedNodes)
                 .setInboxBehind(inboxBehind)
                 .setIncarnation(incarnation);
         for (long mark : marks) {
