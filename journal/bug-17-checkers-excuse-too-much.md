@@ -39,16 +39,36 @@
 | It judged a hold's end by when a booking arrived | By when it executed | `test_holds.py` |
 | The simulation's operator looked at the newest map before it switched a drained node off | It does what `nodes drain` does. That look had hidden [a bug in the command](bug-drain-ends-at-an-old-map.md) | The seeds |
 
+## The third pass
+
+| What was let through | Now | Test |
+|---|---|---|
+| The outside check held the run as it stood at a restore to three rules. Two orders under a key, an order unlike its request, or a second charge of a lost order passed | To all 15 that need no final listing. An order whose 202 was lost is traced by its card token. The lack of that had made the first try fail healthy clusters | `test_restores.py`, with 18 planted records |
+| There, a forgotten replay explained a hold of any time | Only one of the forgotten time | The same |
+| In the simulation a forgotten job explained a hold of any order, and so did a replay that got no decision | Only if that order's dead letter was taken between the request and the hold | `ExcusesTest` |
+| It left out every forgotten capture without a verdict | Only one that had no effect. The run as it stood at the restore is still held to that one | The same |
+| A stuck order could read `charge: unknown` after a restart, though nodes now answer 503 there | A broken promise, in all three judges | `UncertainPaymentTest`, `test_restores.py` |
+| `verify` judged the retry budget only when it was told it | It reads the nodes' own, and holds the orders since the latest start to it | `VerifyCommandTest` |
+
 ## What the judges still let through
 
-- Orders that a restore lost, and cancellations that reached no provider before it, are only counted. The README lists both.
-- In `RestoreTest`, one hold and its void for a cancelled order whose mark reached only the warehouse. To prevent it, every authorization after a restart of all nodes would have to wait for the
-  warehouse, so that its outage stopped payment too. That was not built. The README lists it, and `aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold` is expected to fail.
-- After a restore, a status may go back until the order ends as before, which the README lists, and the simulation drops a forgotten capture that got no verdict, which no look-up shows.
-- A forgotten job explains a hold of any order, since a job names none. A read before the restore that shows no such replay now contradicts it.
-- `verify` judges the retry budget only when it is told it, since a cluster's budget may have changed since a history. It can't know when a node was paused or cut off, so it
-  can't hold a reason to 3 s, or `delayed` against a fault. The outside check does both, in its outages. `load` reads an order only in its first seconds, so the rule of 13 s seldom has evidence outside the simulation.
-  `verify` judges neither poison, failover nor the feed.
-- The outside check does not time a fault while it leaves no majority, for which nothing is promised.
+These are known issues of the product, which the README lists.
 
-**Cost.** `verify` reads each node's `/metrics` once, and says so if it can't.
+| Let through | Expected to fail |
+|---|---|
+| Orders that a restore lost, and cancellations that reached no provider before it, are only counted | `BeyondARestoreTest.aKeyThatWasUsedAfterTheCopyIsNotChargedAgain` |
+| In `RestoreTest`, one hold and its void for a cancelled order whose mark reached only the warehouse | `RestoreTest.aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold` |
+| After a restore, a status may go back until the order ends as before | Those of `BeyondARestoreTest` for an order that had ended |
+
+These `verify` can't know. It comes after the run, and has only the answers, the ledgers and the nodes as they are now. Each record below is one that a sound cluster also gives, and `BeyondVerifyTest` has each as expected to fail.
+
+| Let through | The sound run that gives the same record |
+|---|---|
+| A reason that is between 3 and 13 s late, and any `delayed` | The step's nodes were paused or cut off. Nothing keeps a trace of that. The outside check plays the faults itself, and judges both in its outages |
+| `charge: unknown` after only one node has started | A peer had restarted earlier and was still behind, so the two made a cold start |
+| An order from before the latest start that stuck early, unless `--retry-budget` is given | The budget was shorter then |
+
+`verify` reports poison and failover as `not judged`, and doesn't read the feed. `load` reads an order only in its first seconds, so the rule of 13 s seldom has evidence outside the simulation.
+The outside check does not time a fault while it leaves no majority, for which nothing is promised.
+
+**Cost.** `verify` reads each node's `/metrics` once, and says so if it can't. Nodes have one more metric.

@@ -11,3 +11,11 @@
 **Test.** `BacklogLimitTest.bothBoundsHoldOnceTheLimitIsLoweredAfterAnOutage`.
 
 **Cost.** A cluster whose backlog is already past the lowered limit can take up to a twentieth of that limit more.
+
+## Still open: the backlog can pass a lowered limit
+
+A model tester saw that one just under it can too. With 2,397 orders waiting, nearly all in one shard, and the limit lowered to 2,400, the backlog rose to 2,530.
+`BacklogLimitTest.aBacklogThatIsJustUnderALoweredLimitDoesNotPassIt` is expected to fail.
+
+A shard with no orders can't tell from its own rows whether the others are empty or hold the whole new limit. Refusing is the bug above, and accepting is this one. To know, it would have to hear from every shard
+after each start before it took an order, so that one shard that is down would close the shop. And during a rolling restart the leaders have different limits. No order is lost or answered wrongly, so I left it.

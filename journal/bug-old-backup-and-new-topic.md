@@ -31,3 +31,8 @@ The disks, the ledgers and the topic's contents are the same in both. A topic's 
 | Leave a mark elsewhere in Kafka before the first send | A group's offsets go with their topic. A second topic needs new rights, and goes with a replaced cluster, which is the likely way to get an empty topic |
 
 `FeedTest.soItDoesIfTheTopicWasThenMadeAgain` is expected to fail, and `aRestartBeforeTheNodesHaveReachedKafkaLeavesNoGap` is the other half of the pair.
+
+## Two runs that hung
+
+Two early runs of the tester's script waited for the feed in vain, and left no logs. They ran in the tester's scratch folder while that was being cleared. Deleting the broker's folder in mid-run gave the same
+"gave up waiting for the feed", and deleting only its jars gave another error. Four more runs, two at a time on a crowded machine, passed. So the broker had probably lost its files, but that is not proven.
