@@ -56,9 +56,9 @@ These are known issues of the product, which the README lists.
 
 | Let through | Expected to fail |
 |---|---|
-| Orders that a restore lost, and cancellations that reached no provider before it, are only counted | `BeyondARestoreTest.aKeyThatWasUsedAfterTheCopyIsNotChargedAgain` |
+| Orders that a restore lost, and cancellations that reached no provider before it, are only counted | `BeyondARestoreTest.aKeyThatWasUsedAfterTheCopyIsNotChargedAgain`, and the one after it |
 | In `RestoreTest`, one hold and its void for a cancelled order whose mark reached only the warehouse | `RestoreTest.aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold` |
-| After a restore, a status may go back until the order ends as before | Those of `BeyondARestoreTest` for an order that had ended |
+| After a restore, a status may go back until the order ends as before | `BeyondARestoreTest.norPending`, and those for an order that had ended |
 
 These `verify` can't know. It comes after the run, and has only the answers, the ledgers and the nodes as they are now. Each record below is one that a sound cluster also gives, and `BeyondVerifyTest` has each as expected to fail.
 

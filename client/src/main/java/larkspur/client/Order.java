@@ -57,7 +57,7 @@ public record Order(
         CHARGED,
         FAILED,
 
-        /** All nodes of its shard have restarted, and the order has yet to be checked with the providers. */
+        /** Most nodes of its shard have restarted together, and the order has yet to be checked with the providers. */
         UNKNOWN
     }
 

@@ -45,6 +45,23 @@ class BeyondARestoreTest {
     }
 
     @Test
+    @ExpectedToFail(value = "neither the backup nor a provider holds it", withExceptions = AssertionError.class)
+    void aCancellationThatReachedNoProviderOutlastsARestore() {
+        String status = outcome(SMALL, shop -> {
+            SeenOrder order = stuckAtPayment(shop);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse authorize", "refuse void", "refuse unbook");
+            shop.intervene("cancel", order);
+            shop.idle(5);
+            restore(shop, copy);
+            shop.idle(10);
+            return shop.read(order).getStatus();
+        });
+
+        assertThat(status).isEqualTo("cancelled");
+    }
+
+    @Test
     void aConfirmedOrderNeverReadsStuckAgain() {
         Exchange answer = outcome(SMALL, shop -> {
             SeenOrder order = stuckAtPayment(shop);
