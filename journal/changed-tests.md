@@ -244,7 +244,7 @@ A model that wrote none of them read the changes from b2bd2cb to 9e041b51, and r
 ## A job counts before it starts
 
 The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a second. [A start now takes two rounds](bug-late-start-takes-later-letters.md), so the test requires exactly two, and gives each a second.
-## Two seeds that the judge got wrong
+
 ## Seeds that the judge got wrong
 
 | Seed | What happened | The judge now |
@@ -272,3 +272,7 @@ A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). 
 | `IdentityTest.aRestoreFromBeforeAMove…` | The later nodes are paused for 6 s and not 3, so that the restored ones are still confirmed first |
 | `IdentityTest.andTheRestoredNodesServeNothingMeanwhile`, which is expected to fail | It looks after 60 s and not 3, so that no wait can hide the bug |
 | `BacklogLimitTest.bothBoundsHoldOnceTheLimitIsLowered…` | The sale begins 3 s after the restart, and so still just before the shards have leaders. Otherwise 360 orders lie waiting and come at once, which is more than one shard's share, and no order waits for a loan |
+
+## A stuck order's charge
+
+`UncertainPaymentTest` and the outside check's `test_restores.py` each had a stuck order with `charge: unknown` as a legal record. Both now expect a broken promise, and the latter's legal record has an order that is replaying.
