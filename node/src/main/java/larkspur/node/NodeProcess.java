@@ -49,7 +49,8 @@ final class NodeProcess {
     /** Orders that a late loop takes all the same: about a tenth of what one core can. */
     private static final int FLOOR_PER_SECOND = 300;
 
-    private static final Duration LONGEST_STOP = Duration.ofSeconds(8);
+    /** With the time that the process takes to end, that is within the promised 8 s. */
+    private static final Duration LONGEST_STOP = Duration.ofSeconds(7);
 
     /** Several times as long as it takes to pass the start gates and hear a heartbeat. */
     private static final Duration PEERS_PATIENCE = Duration.ofSeconds(2);

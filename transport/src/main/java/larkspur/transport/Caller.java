@@ -47,7 +47,7 @@ final class Caller extends ByteToMessageDecoder {
     private long keyedBodyBytes;
     private boolean resting;
 
-    /** While it waits its turn as a stranger, its requests that offer no key. Otherwise null. */
+    /** While it waits its turn as a stranger, its requests that offer no key and its answers to false ones. Otherwise null. */
     private @Nullable List<Runnable> postponed;
 
     private long heldBytes;
@@ -116,6 +116,11 @@ final class Caller extends ByteToMessageDecoder {
         return postponed != null;
     }
 
+    /** A server that is stopping may be gone before the wait ends. */
+    boolean mustPostpone() {
+        return isWaiting() && !vouchedFor && !server.isDraining();
+    }
+
     void postpone(Runnable handling) {
         Objects.requireNonNull(postponed).add(handling);
     }
@@ -163,6 +168,7 @@ final class Caller extends ByteToMessageDecoder {
     void dismiss(boolean lastNotice) {
         if (protocol != null && channel.isOpen()) {
             protocol.dismiss(lastNotice);
+            endWaiting();
         }
     }
 

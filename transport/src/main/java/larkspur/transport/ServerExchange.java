@@ -26,6 +26,9 @@ abstract class ServerExchange implements Exchange {
     private boolean abandoned;
     private boolean left;
 
+    /** It was handled while its connection waited its turn, since it offers a key. */
+    private boolean outOfTurn;
+
     ServerExchange(Caller caller, String method, String target, Headers headers) {
         this.caller = caller;
         this.method = method;
@@ -82,10 +85,11 @@ abstract class ServerExchange implements Exchange {
             return;
         }
         caller.noteRequest();
-        if (caller.isWaiting() && !offersKey()) {
+        if (caller.mustPostpone() && !offersKey()) {
             holdMemory();
             caller.postpone(this::handle);
         } else {
+            outOfTurn = caller.mustPostpone();
             handle();
         }
     }
@@ -130,7 +134,9 @@ abstract class ServerExchange implements Exchange {
 
     @Override
     public final void respond(HttpResponse response) {
-        if (beginAnswer()) {
+        if (answerMustWait()) {
+            postponeAnswer(response.body().length, () -> respond(response));
+        } else if (beginAnswer()) {
             complete = true;
             byte[] content = response.body();
             writeWhole(response.status(), response.headers(), content.length, isHead() ? HttpRequest.NO_BODY : content);
@@ -139,7 +145,7 @@ abstract class ServerExchange implements Exchange {
 
     @Override
     public final void respond(int status, Headers fields, BodyBytes content) {
-        if (abandoned || isHead() || !fitsAtOnce(content.size())) {
+        if (abandoned || isHead() || answerMustWait() || !fitsAtOnce(content.size())) {
             respond(new HttpResponse(status, fields, content.take()));
         } else if (beginAnswer()) {
             complete = true;
@@ -150,6 +156,10 @@ abstract class ServerExchange implements Exchange {
 
     @Override
     public final void stream(int status, Headers fields, Iterator<byte[]> chunks) {
+        if (answerMustWait()) {
+            postponeAnswer(0, () -> stream(status, fields, chunks));
+            return;
+        }
         if (!beginAnswer()) {
             return;
         }
@@ -190,6 +200,20 @@ abstract class ServerExchange implements Exchange {
         }
         complete = !chunks.hasNext();
         writeBatch(batch, complete, () -> caller.server.loop.execute(() -> pump(chunks)));
+    }
+
+    /** A false key leaves the connection resting. With its answer sent it would look free, and a proxy would put an order on it. */
+    private boolean answerMustWait() {
+        return outOfTurn && !abandoned && caller.mustPostpone();
+    }
+
+    private void postponeAnswer(int bytes, Runnable answer) {
+        caller.postpone(() -> {
+            outOfTurn = false;
+            setHeld(0);
+            caller.server.loop.guard(answer);
+        });
+        setHeld(OVERHEAD_BYTES + bytes);
     }
 
     private boolean beginAnswer() {

@@ -154,11 +154,44 @@ class StrangersTest {
                 String request = "GET /false HTTP/1.1\r\nAuthorization: " + "x".repeat(100) + "\r\n\r\n";
                 socket.getOutputStream().write(request.repeat(10).getBytes(ISO_8859_1));
                 assertThat(socket.getInputStream().read()).isPositive();
-                // Another connection's round trip leaves time for all that the server would do.
-                rig.send(new Http2Client(rig.loop, Rig.url(server)), HttpRequest.get("/", Headers.NONE), Rig.PATIENCE)
-                        .join();
+                awaitRest(rig, server);
             }
             assertThat(handled).containsExactly("/false", "/false", "/");
+        }
+    }
+
+    /** Otherwise a proxy would take the connection for free, and put somebody's order on it while it rests. */
+    @Test
+    void andItsAnswerWaitsUntilTheConnectionIsReadAgain() throws IOException {
+        try (Rig rig = new Rig()) {
+            List<String> handled = new CopyOnWriteArrayList<>();
+            HttpServer server = serveWithEndlessRests(rig, handled);
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                writeBehindAnother(socket, "/false", "Authorization: expired\r\n");
+                awaitRest(rig, server);
+                assertThat(handled).contains("/false");
+                assertThat(new String(
+                                socket.getInputStream()
+                                        .readNBytes(socket.getInputStream().available()),
+                                ISO_8859_1))
+                        .contains("GET /first")
+                        .doesNotContain("GET /false");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "Authorization: expired\r\n"})
+    void aServerThatStopsAnswersWhatWaitsForARest(String fields) throws IOException {
+        try (Rig rig = new Rig()) {
+            HttpServer server = serveWithEndlessRests(rig, new CopyOnWriteArrayList<>());
+            try (Socket socket = Rig.connect(server.address().getPort())) {
+                writeBehindAnother(socket, "/second", fields);
+                awaitRest(rig, server);
+                rig.loop.execute(() -> server.drain(() -> {}));
+                assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
+                        .contains("GET /second");
+            }
         }
     }
 
@@ -179,10 +212,25 @@ class StrangersTest {
         return server;
     }
 
-    /** Longer than one slice of input. */
+    /** Another connection's round trip leaves time for all that the server would do with what the socket has sent. */
+    private static void awaitRest(Rig rig, HttpServer server) {
+        rig.send(new Http2Client(rig.loop, Rig.url(server)), HttpRequest.get("/", Headers.NONE), Rig.PATIENCE)
+                .join();
+    }
+
     private static void write(Socket socket, String path, String fields) throws IOException {
-        String head = "GET " + path + " HTTP/1.1\r\nHost: " + "x".repeat(100) + "\r\n" + fields + "\r\n";
-        socket.getOutputStream().write(head.getBytes(ISO_8859_1));
+        socket.getOutputStream().write(head(path, fields).getBytes(ISO_8859_1));
+    }
+
+    /** Returns once the answer to the first has begun, so that the server has both. */
+    private static void writeBehindAnother(Socket socket, String path, String fields) throws IOException {
+        socket.getOutputStream().write((head("/first", "") + head(path, fields)).getBytes(ISO_8859_1));
+        assertThat(socket.getInputStream().read()).isPositive();
+    }
+
+    /** Longer than one slice of input. */
+    private static String head(String path, String fields) {
+        return "GET " + path + " HTTP/1.1\r\nHost: " + "x".repeat(100) + "\r\n" + fields + "\r\n";
     }
 
     /** A timer never runs early, so a slow machine can only lengthen the rest. */
