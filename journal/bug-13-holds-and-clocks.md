@@ -19,7 +19,18 @@ carries the hold's end as `Execute-Before`, a header, so that an adapter which c
 
 **Cost.** One header on two calls, and two probes a minute from an idle node.
 
-**What is left.** A warehouse that ignores the header can still execute a call that is later than the margin. The order is then stuck with its booking, and a replay pays for it.
+## A warehouse that ignores the header
+
+It could still execute a call that was later than the margin, since a key was closed only after the time-out and a back-off, and only if the gate let the look-up out.
+
+**Fix.** `LateCalls` closes the key of a call that is open or in doubt 1.5 s after its deadline, which is at least 1.5 s before the hold's end. It doesn't ask the gate, and ignores the answer.
+
+**Test.** `HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline`. On real processes, with holds of 9 s and a proxy that dropped the header and held each booking for 9.7 s, 12 of 12 were booked before and none after.
+
+**Cost.** At most one look-up for each call that leaves within five minutes of its deadline and gets no clear answer. A slow call is closed although its margin may have had room for it.
+
+**What can't be had.** If that look-up doesn't get through either, the warehouse has the call and nothing else, exactly as when the call is in time, so it must book. Only sending no booking would prevent that, or a capture before it, which
+would charge stuck orders. `norIfThatAlsoRefusesLookUps` is expected to fail. The look-up is also sent only once, by the process that sent the call, and for at most 16 MiB of orders at a time. Other keys are closed by their next attempt.
 
 ## Regions, and a node that has not heard payment
 

@@ -26,5 +26,7 @@ It ran three times with seed 1 and its limits unchanged, on 8 cores of a 32-core
 from the kernel. At the height of the floods a loop ran for 38 to 60% of the time, and waited for a core for another 24 to 36%. No decision came for 4,283 of 112,177 bystanders' orders, the slowest took 18.6 s, and a node served no new connection
 for 22.9 s. Shards changed leader 32 times. No node died, and `verify` passed. To pass, three nodes must carry 8,250 orders a second beside the floods, where the manual sizes a node for 700.
 
-**The rest is want of CPU.** A node turns away a shopper's sixth try as readily as a newcomer's first, which `CrowdTest` shows and is expected to fail. Favouring repeated tries was not built, and would not pass
-this scenario: the crowd repeats its tries too, nothing tells its orders from a bystander's, and the nodes could take only half to four fifths of them.
+**The rest is want of CPU.** A node turns away a shopper's sixth try as readily as a newcomer's first, which `CrowdTest` shows and is expected to fail.
+
+**An attempt that failed.** In a trial build a node remembered the keys that it had turned away, and let their next tries borrow 8 s of the floor. In `CrowdTest`'s load all 10 bystanders then got through. But that crowd tries only once. When it
+repeated its tries, as in `mixed` and as the Java client does, none of the 10 got through, with the change or without. Nothing tells the crowd's orders from a bystander's, and no order of admission decides more orders than the nodes can take. The change was not kept.

@@ -24,5 +24,10 @@ If the leader changes with such a call in flight, the order's further keys count
 **The excuse was too wide.** An independent model tester of the gate found that a call with no deadline had it in any store that had ever started cold: 100 new orders drew 25,763 calls. The step now says whether its order is older than a cold start. A newer order that is
 blocked also ends the excuse for the old ones, until the operation gives a verdict. The tester's script now counts 261 calls. The tests are `ClosedKeysTest.alsoAfterARestartOfAllNodes` and `aNewOrderShowsThatAnOldOnesKeysAreBlockedWithoutCause`.
 
-**What can't be had.** With old orders alone, a healthy provider that has closed n keys and a faulty one give the same first n answers, and the copy doesn't say what n is. Any earlier back-off would stick sound orders after a restore.
+**One order is enough to find out.** Old orders still drew 256 calls each. Until an operation has given a verdict in a term, one of them now runs through its keys and the others back off, which spends no budget (`BlockedKeys`). If that
+one is blocked 257 times, every call that is blocked counts as failed until a verdict comes. In `ClosedKeysTest.soDoesTheFirstOfManyOldOnes` 40 orders drew 10,311 calls before, and now under 1,056. On real processes 100 old orders drew 14,364 calls in 100 s before, and 1,015 after.
+
+It costs time after a restore: orders with closed keys wait for a shard's first verdict, and for up to a minute more. If the first order had over 256 keys closed, the others can get stuck too.
+
+**What can't be had.** For that one order, a healthy provider that has closed n keys and a faulty one give the same first n answers, and the copy doesn't say what n is. Any earlier back-off would stick sound orders after a restore.
 `anOldOrderAloneIsBackedOffToo` is expected to fail.

@@ -41,3 +41,8 @@ region has lately served two requests that left together.
 | Now, with 429 | 399 |
 
 **Cost.** A wrong finding treats a region's bare 503s as 429s for 10 s, or longer if it recurs. Bad orders at even intervals cause one, which held up no other order in `BadOrdersTest.refusalsThatNameNoKeyHoldUpNoOtherOrder`. Behind such a limiter, a provider's own random 503s lower the rate too. With either status, one node mostly took the whole rate while the others made a call or two a second.
+
+**Does a node starve?** Not for good. Three simulated nodes shared such a limiter for three minutes, in six runs with 429 or 503, a backlog or a steady load near the limit, and up to 5% of answers lost. One node took nearly all of the rate at any time, since it leaves
+the limiter free only for a moment between its own calls. But the lead changed hands, at the latest when that node's queue was empty, and a node waited about 90 s at most. No order got stuck, also with a budget of 30 s. The gate was left as it is.
+
+A tester once saw only 6 to 9 requests a second pass after an outage. No gate had a limit then, and that is about what the open orders make at a minute's back-off.

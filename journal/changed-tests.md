@@ -276,3 +276,4 @@ A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). 
 ## A stuck order's charge
 
 `UncertainPaymentTest` and the outside check's `test_restores.py` each had a stuck order with `charge: unknown` as a legal record. Both now expect a broken promise, and the latter's legal record has an order that is replaying.
+`HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline` is now the case that is fixed. Its old script, with 20 orders for one, is `norIfThatAlsoRefusesLookUps`, which is still expected to fail.

@@ -73,8 +73,15 @@ public interface Caller extends Service {
         onDelayed(tx, subject, call, failingFor, nextAttemptIn);
     }
 
-    /** A follow-up has failed and will be tried again. A forward call that waits for it spends this retry budget meanwhile. */
-    default void onFollowUpFailed(Transaction tx, Subject subject, Call call, String error, Duration budget) {}
+    /**
+     * A follow-up has failed and will be tried again. A forward call that waits for it spends this retry budget meanwhile.
+     *
+     * @return how soon such a call needs it tried again
+     */
+    default Optional<Duration> onFollowUpFailed(
+            Transaction tx, Subject subject, Call call, String error, Duration budget) {
+        return Optional.empty();
+    }
 
     /**
      * Called several times a second, since a follow-up that waits for a provider that is down is not tried, and so doesn't fail.

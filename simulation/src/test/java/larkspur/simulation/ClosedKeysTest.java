@@ -14,10 +14,14 @@ import larkspur.platform.Loop;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A look-up doesn't list closed keys, so after a restore a step sends those again. */
 class ClosedKeysTest {
+    private static final int MANY = 40;
+
     @Test
     void aProviderThatBlocksEveryKeyIsBackedOffFrom() {
         assertThat(callsUntilStuck(shop -> shop.place(1))).isLessThan(15);
@@ -35,12 +39,24 @@ class ClosedKeysTest {
     @Test
     void aNewOrderShowsThatAnOldOnesKeysAreBlockedWithoutCause() {
         assertThat(callsUntilStuck(shop -> {
-                    List<Exchange> old = waitThroughARestart(shop);
+                    List<Exchange> old = waitThroughARestart(shop, 1);
                     shop.place(1);
                     shop.heal();
                     return old;
                 }))
                 .isLessThan(30);
+    }
+
+    /** One of them tries all the keys that a restore may have forgotten, and the others back off meanwhile. */
+    @Test
+    void soDoesTheFirstOfManyOldOnes() {
+        assertThat(callsUntilStuck(shop -> {
+                    List<Exchange> old = waitThroughARestart(shop, MANY);
+                    shop.heal();
+                    shop.idle(400);
+                    return old;
+                }))
+                .isLessThan(256 + MANY * 20);
     }
 
     @Test
@@ -49,16 +65,16 @@ class ClosedKeysTest {
             withExceptions = AssertionError.class)
     void anOldOrderAloneIsBackedOffToo() {
         assertThat(callsUntilStuck(shop -> {
-                    List<Exchange> old = waitThroughARestart(shop);
+                    List<Exchange> old = waitThroughARestart(shop, 1);
                     shop.heal();
                     return old;
                 }))
                 .isLessThan(15);
     }
 
-    private static List<Exchange> waitThroughARestart(Shop shop) {
+    private static List<Exchange> waitThroughARestart(Shop shop, int orders) {
         shop.fail("refuse lookup");
-        List<Exchange> old = shop.place(1);
+        List<Exchange> old = shop.place(orders);
         restart(shop);
         return old;
     }
@@ -84,7 +100,8 @@ class ClosedKeysTest {
                 };
             }
         };
-        Shop shop = new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), 3), blocking));
+        Shop shop =
+                new Shop(new World(1, Shop.small(Duration.ofSeconds(10), Duration.ofSeconds(1), MANY + 1), blocking));
         shop.awaitNodes();
         SeenOrder order = placing.apply(shop).getFirst().getOrders(0);
         shop.idle(60);
@@ -93,8 +110,9 @@ class ClosedKeysTest {
         return calls.get();
     }
 
-    @Test
-    void keysThatWereClosedSinceTheBackupAreNoFailureOfTheWarehouse() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void keysThatWereClosedSinceTheBackupAreNoFailureOfTheWarehouse(int count) {
         AtomicBoolean limiting = new AtomicBoolean(true);
         Plant limiter = new Plant() {
             @Override
@@ -108,8 +126,8 @@ class ClosedKeysTest {
                 };
             }
         };
-        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), 2), limiter, shop -> {
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+        Shop.run(Shop.small(Duration.ofSeconds(20), Duration.ofSeconds(1), count + 1), limiter, shop -> {
+            List<Exchange> orders = shop.place(count);
             shop.idle(1);
             Backups.Copy copy = shop.world.backups.take();
             shop.idle(45);
@@ -121,7 +139,7 @@ class ClosedKeysTest {
             assertThat(shop.world.providers.calls())
                     .filteredOn(call -> call.getResult().equals("blocked"))
                     .hasSizeGreaterThan(5);
-            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
+            assertThat(shop.read(orders)).extracting(SeenOrder::getCharge).containsOnly("charged");
         });
     }
 }

@@ -201,9 +201,21 @@ class HoldExpiryTest {
         });
     }
 
+    /** The call still hangs when the hold is about to end. */
     @Test
-    @ExpectedToFail(value = "only the warehouse can refuse a call that is late", withExceptions = AssertionError.class)
     void norDoesItAtAWarehouseThatIgnoresItsDeadline() {
+        assertThat(executedAtAHeedlessWarehouse("late book")).doesNotContain("book");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing that a node sends gets through to such a warehouse",
+            withExceptions = AssertionError.class)
+    void norIfThatAlsoRefusesLookUps() {
+        assertThat(executedAtAHeedlessWarehouse("late book", "refuse lookup")).doesNotContain("book");
+    }
+
+    private static List<String> executedAtAHeedlessWarehouse(String... faults) {
         Plant heedless = new Plant() {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
@@ -217,16 +229,14 @@ class HoldExpiryTest {
                 };
             }
         };
-        List<String> executed = BeyondARestoreTest.outcome(
-                Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), 2), heedless, shop -> {
+        return BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(10), ORDERS + 1), heedless, shop -> {
                     shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':8}");
-                    shop.fail("late book", "refuse lookup");
-                    shop.place(1);
+                    shop.fail(faults);
+                    shop.place(ORDERS);
                     shop.idle(20);
                     return shop.executed();
                 });
-
-        assertThat(executed).doesNotContain("book");
     }
 
     private static void stepClocks(Shop shop, int hours) {

@@ -146,6 +146,23 @@ class RenewalTest {
         });
     }
 
+    /** By then the void is tried only once a minute. */
+    @Test
+    void soDoesALaterReplayWithinItsBudget() {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, Origin.STOCK, Stage.VOID, true);
+            shop.idle(60);
+            shop.intervene("replay", order);
+            while (!shop.read(order).getReason().equals("payment_unavailable")) {
+                shop.idle(1);
+            }
+            shop.idle(Math.toIntExact(shop.world.plan.retryBudget().toSeconds()) + 1);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
+            shop.heal();
+        });
+    }
+
     /** Voids are then down for everyone, so most are never tried. */
     @Test
     void soDoManyAtOnce() {

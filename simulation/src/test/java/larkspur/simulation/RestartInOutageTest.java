@@ -6,6 +6,7 @@ import static larkspur.simulation.RestoreTest.run;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.time.Duration;
 import java.util.List;
@@ -93,6 +94,32 @@ class RestartInOutageTest {
                     .extracting(order -> order.getStatus() + " " + order.getReason())
                     .containsOnly("stuck payment_unavailable");
             shop.heal();
+        });
+    }
+
+    /** Their look-ups wait at the same gate as the backlog's calls. */
+    @Test
+    void stuckOrdersAreLookedUpWhileABacklogTakesAllOfPaymentsCapacity() {
+        int stuck = 20;
+        Plan plan = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), stuck + 2 * Shop.ORDERS_A_SECOND + 1);
+        Shop.run(plan, Plant.NONE, shop -> {
+            shop.fail("refuse reserve");
+            List<Exchange> orders = shop.place(stuck);
+            shop.idle(PARKING_SECONDS);
+            shop.heal();
+            shop.world.providers.put(PAYMENT, "settings", "{'capacity':5}");
+            shop.sell(2);
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            shop.idle(60);
+
+            assertThat(orders)
+                    .extracting(placing -> shop.readOnce(placing.getOrders(0)))
+                    .allSatisfy(read -> assertThat(read.getOrdersList())
+                            .extracting(SeenOrder::getHold, SeenOrder::getCharge)
+                            .containsExactly(tuple("held", "uncharged")));
+            assertThat(shop.backlog("moving")).isPositive();
+            shop.world.providers.put(PAYMENT, "settings", "{'capacity':null}");
         });
     }
 

@@ -100,6 +100,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         } else {
             stage = Stage.SENT;
             permit.sent();
+            dispatcher.lateCalls().watch(task);
             outlet.provider().send(task.subject, task.call, this);
         }
     }
@@ -154,6 +155,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         outlet.provider().close(task.subject, task.call, answer -> {
             if (answer instanceof Provider.Blocked && store.isCurrent()) {
                 task.unusableSince = 0;
+                settled();
                 ifNotExecuted.run();
             } else {
                 end(answer, true);
@@ -220,9 +222,12 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void end(Answer answer, boolean lookedUp) {
         dispatcher.handover().answered(task.place.number(), answer);
         count(answer);
+        if (settles(answer, lookedUp)) {
+            settled();
+        }
         if (answer instanceof Provider.Blocked(boolean late)) {
             task.forgottenKeys = late ? 0 : task.forgottenKeys;
-            closedBefore = !lookedUp && mayHaveBeenClosed();
+            closedBefore = !lookedUp && mayHaveBeenClosed(late);
         }
         Result result = answer instanceof Provider.Blocked && !lookedUp && shouldHaveExecuted()
                 ? Result.FAILED
@@ -237,19 +242,46 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         return !dispatcher.hasExpired(task) && !closedBefore;
     }
 
-    /** By a history that a restore has forgotten. A subject that has no such history shows whether the provider blocks without cause. */
-    private boolean mayHaveBeenClosed() {
-        if (task.call.deadline() != 0 || !store.isCurrent()) {
+    /**
+     * By a history that a restore has forgotten. A subject that has no such history shows whether the provider blocks without cause,
+     * and so does a scout that has run through all the keys that it can have had.
+     */
+    private boolean mayHaveBeenClosed(boolean late) {
+        if (!store.isCurrent()) {
             return task.forgottenKeys > 0;
         }
-        Lanes lanes = dispatcher.lanesOf(task.call);
-        boolean old = task.forgottenKeys > 0
+        BlockedKeys blocked = dispatcher.lanesOf(task.call).blockedKeys;
+        boolean timeless = task.call.deadline() == 0;
+        // With no deadline there is no other cause, so a call that was not itself reconciled gets the benefit too.
+        boolean excused = task.forgottenKeys > 0 || (timeless && task.call.key().tries() <= MOST_FORGOTTEN_KEYS);
+        boolean scoutFailed = !excused && !late && !dispatcher.hasExpired(task) && blocked.isScout(task.subject.key());
+        if (scoutFailed || (timeless && !predatesColdStart())) {
+            blocked.foundWithoutCause();
+        }
+        return excused && !blocked.isWithoutCause();
+    }
+
+    private boolean predatesColdStart() {
+        return task.forgottenKeys > 0
                 || store.attemptPiece(tx -> outlet.caller().predatesColdStart(tx, task.subject))
                         .orElse(true);
-        lanes.blocksWithoutCause |= !old;
-        // With no deadline there is no other cause, so a call that was not itself reconciled gets the benefit too.
-        return !lanes.blocksWithoutCause
-                && (task.forgottenKeys > 0 || task.call.key().tries() <= MOST_FORGOTTEN_KEYS);
+    }
+
+    /** Whether the answer shows that the call can no longer execute. A look-up that fails shows nothing. */
+    private static boolean settles(Answer answer, boolean lookedUp) {
+        return switch (answer) {
+            case Provider.Decided _, Provider.Blocked _ -> true;
+            case Provider.Refused _ -> !lookedUp;
+            case Provider.Throttled(boolean inDoubt) -> !lookedUp && !inDoubt;
+            case Provider.Invalid(String _, boolean inDoubt) -> !lookedUp && !inDoubt;
+            case Provider.InDoubt _, Provider.Unusable _, Provider.Listed _ -> false;
+        };
+    }
+
+    private void settled() {
+        if (task.call.deadline() != 0) {
+            dispatcher.lateCalls().forget(task.subject);
+        }
     }
 
     private void record(Answer answer, boolean lookedUp, boolean ownFault) {
@@ -268,7 +300,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                     postpone();
                 } else if (closedBefore) {
                     task.forgottenKeys = Math.max(0, task.forgottenKeys - 1);
-                    dispatcher.closed(task);
+                    dispatcher.blocked(task);
                 } else if (task.call.deadline() == 0) {
                     fail("the provider blocked a key that had not been closed", false);
                 } else {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a store's calls are made: it queues them, lets them through the gate, backs them off and gives them up. */
 public final class Dispatcher {
-    private static final Duration GATE_POLL = Duration.ofMillis(5);
+    static final Duration GATE_POLL = Duration.ofMillis(5);
     private static final Duration GATE_POLL_WHILE_DOWN = Duration.ofMillis(50);
     private static final int ABANDONS_AT_A_TIME = 200;
     private static final int SET_ASIDE_AT_A_TIME = 50;
@@ -54,6 +54,7 @@ public final class Dispatcher {
 
     private final Lanes forward;
     private final LaterSteps laterSteps;
+    private final LateCalls lateCalls;
     private final List<Task> arrivals = new ArrayList<>();
     private final long beganMillis;
     private boolean polling;
@@ -77,6 +78,7 @@ public final class Dispatcher {
         this.outage = new OutageTimer(store, outlet);
         this.catchUp = new CatchUp(store.world().loop().nanoTime());
         this.laterSteps = new LaterSteps(store);
+        this.lateCalls = new LateCalls(store, outlet.provider());
         caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, operation)));
         this.forward = new Lanes(store, outlet, caller.forwardOperation());
         operations.add(forward);
@@ -186,7 +188,7 @@ public final class Dispatcher {
     }
 
     void decided(Task task) {
-        lanesOf(task.call).blocksWithoutCause = false;
+        lanesOf(task.call).blockedKeys.decided();
         // Nothing says when a parked call is gone, so each verdict makes up for one.
         parkedBytes = Math.max(0, parkedBytes - (isForward(task.call) ? task.bytes() : 0));
     }
@@ -214,6 +216,10 @@ public final class Dispatcher {
 
     VerdictHandover handover() {
         return handover;
+    }
+
+    LateCalls lateCalls() {
+        return lateCalls;
     }
 
     InheritedVerdicts inherited() {
@@ -278,6 +284,17 @@ public final class Dispatcher {
         waitIn(Lane.SECOND, task, jittered(task, Math.clamp(pause, LEAST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS)));
     }
 
+    /** A task in flight has found its key closed already, as it may be after a restore. */
+    void blocked(Task task) {
+        long wait = lanesOf(task.call).blockedKeys.waitMillis(task.subject.key(), store.elapsedMillis());
+        if (wait < LEAST_PAUSE_MILLIS) {
+            closed(task);
+        } else {
+            land(task);
+            waitIn(Lane.SECOND, task, wait);
+        }
+    }
+
     private static long jittered(Task task, long millis) {
         return millis * Backoff.of(task.subject.key()).firstWaitMillis() / 1000;
     }
@@ -304,8 +321,12 @@ public final class Dispatcher {
                     tx, task.subject, task.call, Duration.ofMillis(failing), Duration.ofMillis(nextIn)));
             retryIn(task, nextIn);
         } else {
-            store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, error, outlet.retryBudget()));
-            retryIn(task, wait);
+            List<Duration> wanted = new ArrayList<>(1);
+            store.attempt(tx -> caller.onFollowUpFailed(tx, task.subject, task.call, error, outlet.retryBudget())
+                    .ifPresent(wanted::add));
+            retryIn(
+                    task,
+                    wanted.isEmpty() ? wait : Math.min(wait, wanted.getFirst().toMillis()));
         }
     }
 

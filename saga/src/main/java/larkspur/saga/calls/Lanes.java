@@ -24,8 +24,7 @@ final class Lanes {
 
     final List<TaskQueue> queues;
 
-    /** Since its last verdict, the operation has blocked a key that can't have been closed. */
-    boolean blocksWithoutCause;
+    final BlockedKeys blockedKeys = new BlockedKeys();
 
     private final Provider provider;
     private final boolean forward;

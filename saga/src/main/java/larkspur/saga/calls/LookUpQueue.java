@@ -39,6 +39,7 @@ public final class LookUpQueue {
     private final Line fresh = new Line(Lane.FIRST);
     private final Line repeated = new Line(Lane.SECOND);
     private boolean lastFailed;
+    private boolean polling;
 
     public LookUpQueue(ServiceStore store, List<LedgerSource> sources) {
         this.store = store;
@@ -65,6 +66,20 @@ public final class LookUpQueue {
     /** Whether a look-up that is asked for now is unlikely to be answered soon. */
     boolean isStalled() {
         return lastFailed || LookUp.isHeldBack(sources);
+    }
+
+    /** A gate keeps no turn for a caller that asks seldom, so a backlog of calls would take all of a scarce rate. */
+    private void poll() {
+        if (polling || LookUp.isHeldBack(sources)) {
+            return;
+        }
+        polling = true;
+        store.world().loop().schedule(Dispatcher.GATE_POLL, () -> {
+            polling = false;
+            if (store.isCurrent()) {
+                startWaiting();
+            }
+        });
     }
 
     private void rest(Wanted wanted, boolean throttled) {
@@ -101,6 +116,7 @@ public final class LookUpQueue {
                 LookUp lookUp =
                         LookUp.tryAcquire(sources, lane, waiting.element().throttles());
                 if (lookUp == null) {
+                    poll();
                     return;
                 }
                 Wanted wanted = waiting.remove();

@@ -2,6 +2,7 @@ package larkspur.step;
 
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import larkspur.events.CallRequest;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent.FollowUpParked;
@@ -74,13 +75,23 @@ record Replaying(OpenStep step) {
         if (failing >= budget.toMillis()) {
             stopWaiting(null, Steps.unavailable(step.rules.step()), error);
         } else {
-            long nextAttemptAt =
-                    step.tx.wallMillis() + Backoff.of(step.subject.key()).nextAttemptAt(failing) - failing;
+            long nextAttemptAt = step.tx.wallMillis() + waitMillis(failing, budget);
             step.publish(
                     step.existing().parkedCall().replay(),
                     new StepDelayed(step.rules.step(), failing, nextAttemptAt, false));
         }
         return failing;
+    }
+
+    /** A replay that waits for a reversal has it tried on its own schedule, since the reversal's may be down to once a minute. */
+    Optional<Duration> nextAttemptIn(long failingMillis, Duration budget) {
+        return step.isIn(Phase.REVERSING_TO_RESUME) && failingMillis < budget.toMillis()
+                ? Optional.of(Duration.ofMillis(waitMillis(failingMillis, budget)))
+                : Optional.empty();
+    }
+
+    private long waitMillis(long failingMillis, Duration budget) {
+        return Math.min(Backoff.of(step.subject.key()).nextAttemptAt(failingMillis), budget.toMillis()) - failingMillis;
     }
 
     /** The replay that was waiting for the reversal gives up. The reversal is still owed. */

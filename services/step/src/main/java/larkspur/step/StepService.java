@@ -201,10 +201,13 @@ public final class StepService implements Caller {
     }
 
     @Override
-    public void onFollowUpFailed(Transaction tx, Subject subject, Call call, String error, Duration budget) {
-        if (rules.isRepeatable() && call.operation() == rules.effect().undo) {
-            stepOf(tx, subject, call).replaying().reversalFailed(error, budget);
+    public Optional<Duration> onFollowUpFailed(
+            Transaction tx, Subject subject, Call call, String error, Duration budget) {
+        if (!rules.isRepeatable() || call.operation() != rules.effect().undo) {
+            return Optional.empty();
         }
+        Replaying replaying = stepOf(tx, subject, call).replaying();
+        return replaying.nextAttemptIn(replaying.reversalFailed(error, budget), budget);
     }
 
     @Override
