@@ -97,6 +97,26 @@ class RestartInOutageTest {
         });
     }
 
+    /** The new leader's gate has seen no failure, but the shard's outage clock is running. */
+    @ParameterizedTest
+    @ValueSource(strings = {"refuse", "hang"})
+    void aNewLeaderDoesNotSendTheBacklogAtAProviderThatIsDown(String fault) {
+        Plan plan = Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), 5 * Shop.ORDERS_A_SECOND + 1);
+        Shop.run(plan, Plant.NONE, shop -> {
+            shop.fail(fault + " authorize");
+            shop.sell(5);
+            shop.idle(5);
+            long before = shop.world.providers.callsTo(PAYMENT);
+            shop.world.fleet.cluster().kill(0);
+            shop.world.fleet.cluster().start(0);
+            shop.awaitNodes();
+            shop.idle(5);
+
+            assertThat(shop.world.providers.callsTo(PAYMENT) - before).isLessThan(150);
+            shop.heal();
+        });
+    }
+
     /** Their look-ups wait at the same gate as the backlog's calls. */
     @Test
     void stuckOrdersAreLookedUpWhileABacklogTakesAllOfPaymentsCapacity() {

@@ -141,7 +141,8 @@ public final class Dispatcher {
     public boolean upkeep() {
         outage.tick();
         // Calls that are held back, or whose look-ups fail at another provider, can't be the probes either.
-        if (forward.isEmpty() || laterSteps.mayHoldBack() || failingElsewhere) {
+        // Those that are paced may all be bad ones.
+        if (forward.isEmpty() || laterSteps.mayHoldBack() || failingElsewhere || outage.isPacing()) {
             outage.ping();
         }
         pollWhileWaiting();
@@ -589,7 +590,7 @@ public final class Dispatcher {
         Call call = task.call;
         Lane lane = lanes.laneOf(task);
         if (!store.share().hasRoomForCall(isForward(call))
-                || (isForward(call) && !laterSteps.admit(task, forwardBytesInFlight))) {
+                || (isForward(call) && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
             return null;
         }
         // Whether to capture or undo depends only on what this provider has done.
@@ -603,6 +604,9 @@ public final class Dispatcher {
         if (permit == null) {
             lookUp.cancel();
             return null;
+        }
+        if (isForward(call)) {
+            outage.called();
         }
         return new Permits(permit, lookUp);
     }

@@ -12,6 +12,9 @@ final class OutageTimer {
     private static final long TICK_MILLIS = 250;
     private static final long PING_MILLIS = 1000;
 
+    /** Between calls in an inherited outage. The gate has then seen its run of failures within two seconds. */
+    private static final long INHERITED_GAP_MILLIS = 100;
+
     private final ServiceStore store;
     private final Outlet outlet;
     private final Gate.Circuit circuit;
@@ -21,6 +24,7 @@ final class OutageTimer {
     /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
     private boolean inherited;
 
+    private long nextCallMillis;
     private boolean originSet;
     private boolean pinging;
     private long pingedMillis;
@@ -52,6 +56,19 @@ final class OutageTimer {
     /** Only within this term: an earlier leader's tasks may be younger than this node's trouble. */
     private long heldMillis() {
         return Math.min(circuit.heldFor().toMillis(), store.elapsedMillis() - beganMillis);
+    }
+
+    /** Whether calls are held to a probe's pace, since the gate would let the whole backlog out before it noticed the outage. */
+    boolean isPacing() {
+        return inherited && circuit.heldFor().isZero();
+    }
+
+    boolean allowsCall() {
+        return !isPacing() || store.elapsedMillis() >= nextCallMillis;
+    }
+
+    void called() {
+        nextCallMillis = store.elapsedMillis() + INHERITED_GAP_MILLIS;
     }
 
     void answered() {

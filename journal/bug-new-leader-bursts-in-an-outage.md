@@ -1,0 +1,15 @@
+# A new leader sent its backlog at a provider that was down
+
+**Found by** an independent model tester of the clients' record, on real processes.
+
+**How it showed.** Payment refused everything, and was declared down. As a restarted node took its shards back it sent 481 calls with a backlog of 1,500, and about 2,100 with 7,500 or 30,000.
+
+**Cause.** The shard's outage clock told the new leader of the outage, but its gate had seen no failure, and stayed open until 16 calls were overdue.
+
+**Fix.** Until a call or a health check is answered, or its own gate holds calls back, such a leader sends ten forward calls a second for each shard. It asks the health check meanwhile, so that bad orders at the head of the queue don't prolong the outage.
+
+**Test.** `RestartInOutageTest.aNewLeaderDoesNotSendTheBacklogAtAProviderThatIsDown`: 1,911 and 2,942 calls before, and under 150 after. The tester's script now counts 160, 123 and 139 calls around the three restarts.
+
+**Cost.** If the provider has just returned, the backlog waits for one answer.
+
+**What stays.** No shard records an outage of captures or undos alone, so a new leader still sends those for half a second.
