@@ -36,7 +36,7 @@ public final class LookUpQueue {
     private final ServiceStore store;
     private final List<LedgerSource> sources;
     private final Map<ByteString, Failing> failing = new HashMap<>();
-    private final Line fresh = new Line(Lane.FIRST);
+    private final Line fresh = new Line(Lane.READ);
     private final Line repeated = new Line(Lane.SECOND);
     private boolean lastFailed;
     private boolean polling;

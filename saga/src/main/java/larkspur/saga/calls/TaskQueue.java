@@ -75,7 +75,7 @@ final class TaskQueue {
         this.prefix = ByteString.copyFromUtf8(operation.word()
                 + kind.infix
                 + switch (lane) {
-                    case URGENT, FIRST -> "/f";
+                    case URGENT, FIRST, READ -> "/f";
                     case SECOND -> "/s";
                     case RETRY -> "/r";
                     case REPLAY -> "/p";

@@ -93,6 +93,8 @@ public final class AdaptiveGate implements Gate {
         /** Otherwise a few orders that keep being throttled would take the whole of a scarce rate. */
         private final Turns.Taker secondTaker = turns.newTaker();
 
+        private final Turns.Taker readTaker = turns.newTaker();
+
         /** Retries and probes that have failed since one was answered. */
         private int failedInARow;
 
@@ -154,6 +156,7 @@ public final class AdaptiveGate implements Gate {
             return switch (lane) {
                 case URGENT -> rate.allowsUrgent(now);
                 case FIRST, REPLAY -> takesTurn(taker, now);
+                case READ -> takesTurn(readTaker, now);
                 case SECOND -> takesTurn(secondTaker, now);
                 case RETRY -> retriesOf(traits, now).allows(now) && takesTurn(taker, now);
             };

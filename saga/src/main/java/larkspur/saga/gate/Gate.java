@@ -23,14 +23,16 @@ public interface Gate {
         /** First attempts of forward steps. */
         FIRST,
         /** First attempts of forward steps after a replay. Whatever made their orders stick may still be there. */
-        REPLAY;
+        REPLAY,
+        /** First tries of look-ups that no call waits for. They have turns of their own, since calls' look-ups would ask first. */
+        READ;
 
         public boolean isFirstAttempt() {
             return this != SECOND && this != RETRY;
         }
 
         boolean hasHadTrouble() {
-            return this != URGENT && this != FIRST;
+            return this != URGENT && this != FIRST && this != READ;
         }
     }
 

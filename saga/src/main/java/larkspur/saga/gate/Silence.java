@@ -202,7 +202,7 @@ final class Silence {
         if (watch.sent && !watch.ignored) {
             judgedCalls++;
             judgedFirsts += watch.lane.isFirstAttempt() ? 1 : 0;
-            unansweredOrders += watch.lane == Lane.FIRST ? 1 : 0;
+            unansweredOrders += watch.lane == Lane.FIRST || watch.lane == Lane.READ ? 1 : 0;
         }
         watch.call = judgedCalls;
         watch.first = judgedFirsts;
