@@ -83,7 +83,7 @@ public final class Directory {
         this.vetting = new Vetting(self.loop(), atlas, stores, self.node());
         this.courier = new Courier(self.loop(), self.network(), self.random(), atlas, this::stamp, this::heartbeat);
         this.petitions = new Petitions(self.loop(), self.random(), courier);
-        this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, this::setGates);
+        this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
     }

@@ -3,12 +3,19 @@ package larkspur.directory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.directory.v1.Stamp;
+import larkspur.replication.GroupId;
+import larkspur.replication.Memberships;
+import larkspur.replication.Stores;
+import larkspur.replication.v1.Membership;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +51,7 @@ final class Inquiry {
     private final Courier courier;
     private final Petitions petitions;
     private final Vetting vetting;
+    private final Stores stores;
     private final Runnable onEnd;
     private final Mark mark;
     private final boolean mapWasLost;
@@ -56,12 +64,20 @@ final class Inquiry {
     private long steps;
     private int stepsWithMap;
 
-    Inquiry(Resident self, Atlas atlas, Courier courier, Petitions petitions, Vetting vetting, Runnable onEnd) {
+    Inquiry(
+            Resident self,
+            Atlas atlas,
+            Courier courier,
+            Petitions petitions,
+            Vetting vetting,
+            Stores stores,
+            Runnable onEnd) {
         this.self = self;
         this.atlas = atlas;
         this.courier = courier;
         this.petitions = petitions;
         this.vetting = vetting;
+        this.stores = stores;
         this.onEnd = onEnd;
         this.mark = Mark.onHold(self.disk());
         this.mapWasLost = MapFile.isLost(self.disk());
@@ -129,8 +145,10 @@ final class Inquiry {
 
     /** Those that vote in a group with this node, and are not known to be off hold. */
     private List<Integer> peersInDoubt() {
+        Map<GroupId, Membership> committed = stores.status().stream()
+                .collect(Collectors.toMap(Stores.ReplicaStatus::id, Stores.ReplicaStatus::members));
         return atlas.berths().stream()
-                .map(berth -> berth.getRecorded().getVotersList())
+                .map(berth -> votersOf(berth, committed.getOrDefault(Berths.idOf(berth), berth.getRecorded())))
                 .filter(voters -> voters.contains(self.node()))
                 .flatMap(List::stream)
                 .filter(node ->
@@ -138,6 +156,21 @@ final class Inquiry {
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /**
+     * The map trails the group. If that has since only removed a voter, the one that is left beside this node has stored the change,
+     * and so names it to any start gate. Any other change counts only once the map has it, since this node may forget it.
+     */
+    private List<Integer> votersOf(Berth berth, Membership committed) {
+        List<Integer> recorded = berth.getRecorded().getVotersList();
+        List<Integer> left = committed.getVotersList();
+        return (Memberships.isLater(committed, berth.getRecorded())
+                        && left.contains(self.node())
+                        && left.size() == 2
+                        && recorded.containsAll(left))
+                ? left
+                : recorded;
     }
 
     private void step() {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
@@ -234,6 +235,63 @@ class IdentityTest {
         town.run(30);
         assertThat(town.stopped).isEmpty();
         town.awaitSettledOn(0, 1, 2, 3, 4, 5);
+    }
+
+    /** Each node has once started before its mount, and was rebuilt under the mount point. */
+    @Test
+    @ExpectedToFail(value = "Those folders pass for a backup that was restored", withExceptions = AssertionError.class)
+    void norDoesItServeFromFoldersThatLieUnderItsMountPoints() {
+        Town town = new Town(1, 3);
+        Map<Integer, SimulatedDisk> hidden = new TreeMap<>();
+        for (int node : FOUNDERS) {
+            town.cluster.kill(node);
+            SimulatedDisk mounted = town.cluster.disk(node).backUp();
+            town.destroy(node);
+            town.cluster.start(node);
+            town.awaitSettledOn(0, 1, 2);
+            town.cluster.kill(node);
+            hidden.putAll(town.backUp(node));
+            town.cluster.disk(node).restore(mounted);
+            town.cluster.start(node);
+            town.awaitSettledOn(0, 1, 2);
+        }
+        town.restore(hidden);
+        FOUNDERS.forEach(town.cluster::start);
+        town.run(60);
+        assertNoneTakesPart(town, List.of(0, 1));
+    }
+
+    @Test
+    void aDrainingNodeHasNotLeftUntilItHoldsNothing() {
+        Town town = new Town(1, 3);
+        town.neverCaughtUp.add(3);
+        town.join(0, 3);
+        DirectoryTest.drain(town, 1, 0);
+        town.run(20);
+        assertThat(town.atlas(1).hasLeft(0)).isFalse();
+        town.neverCaughtUp.clear();
+        town.awaitSettledOn(1, 2, 3);
+        town.run(15);
+        assertThat(town.atlas(1).hasLeft(0)).isTrue();
+    }
+
+    @Test
+    void aDiskThatIsLostJustAfterADeadPeerWasRemovedIsRebuiltThoughThatPeerIsEmptyToo() {
+        Town town = new Town(1, 3, 1);
+        town.neverCaughtUp.add(3);
+        town.destroy(1);
+        town.join(0, 3);
+        town.simulation.runUntil(
+                () -> town.cluster.stores(2).status().stream()
+                        .noneMatch(replica -> replica.members().getVotersList().contains(1)),
+                Duration.ofMinutes(1));
+        town.destroy(0);
+        assertThat(town.atlas(2).berth(Directory.GROUP).getRecorded().getVotersList())
+                .contains(1);
+        town.neverCaughtUp.clear();
+        List.of(0, 1).forEach(town.cluster::start);
+        town.run(60);
+        assertThat(town.directory(0).doubt()).isEmpty();
     }
 
     @Test
