@@ -10,7 +10,16 @@ unready, and the nodes that had joined kept their old key through a rolling rest
 **Cause.** Two of our own fixes. An empty founder asks only the other founders, which are off. The cluster calls it, but `Link` hangs up on a node that has left unless it shows this
 cluster's id, as its machine [may serve another cluster by now](bug-two-clusters-after-a-restore.md). And [settings count only from a founder with that id](bug-joiner-keeps-old-keys.md).
 
-**Why it is open.** To the caller it looks just like another cluster's empty founder, and undoing the refusal brings back a worse bug, which stopped sound nodes of both clusters. No other fix
-has been tried. One start with `--join` mends it, as the [runbook](../docs/runbook.md#a-disk-is-lost) says.
+**Why no safe fix exists.** Take two runs, in which the cluster's calls to the founders' addresses go unanswered for a day, and then an empty founder answers while the others stay silent. In one, a disk was replaced.
+In the other a firewall stood between, another cluster was founded there from the same config file and took orders, and now one of its nodes has lost its disk while two are down. The founder has the same options and the same empty folder
+in both, and every node hears the same. If it takes the caller's id in the first run it does in the second, where it then answers 404 for its own cluster's orders and charges their keys again. A tester saw just that before the refusal was added.
+
+| Idea | Why it fails |
+|---|---|
+| Take the id only if the keys and all other settings are the same | They are, in both runs |
+| Take it only after hearing no other founder for a while | None is heard in either run. Nor is one by the first founder of a new cluster, which may start long before `init` |
+| Let the directory remember that this founder was kept running | It may have been, in both |
+
+Only the operator knows which run it is. One start with `--join` says so, as the [runbook](../docs/runbook.md#a-disk-is-lost) and the node's own `/readyz` tell. Undoing the refusal would trade this wait for wrong answers.
 
 **Test.** `IdentityTest.andWhileNoOtherFounderRuns` is expected to fail. The simulated network has no handshake, so `Town` copies `Link`'s rule for it: a fix in `Link` must change that copy too.
