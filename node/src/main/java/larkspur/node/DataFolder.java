@@ -15,19 +15,24 @@ import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Seat;
+import larkspur.platform.Disk;
 import larkspur.platform.Folders;
 import larkspur.platform.PrivateFiles;
 import larkspur.platform.StorageFailure;
 import larkspur.storage.FileDisk;
+import larkspur.storage.SharedLog;
 import larkspur.storage.StoreFolder;
 
 /** What is done with a node's folder as a whole, before its stores are opened. */
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|upgraded|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
+
+    /** A mark that the folder came from an earlier release with replicas. A start may fail long before the folder names its log. */
+    private static final String UPGRADED = "upgraded";
 
     private DataFolder() {}
 
@@ -67,11 +72,15 @@ public final class DataFolder {
             if (LayoutFile.isOfEarlierRelease(folder) && ClusterId.load(disk).equals(ClusterId.NONE)) {
                 // A start would rewrite the layout, which is the only sign that the folder needs no id.
                 if (!hasReplicas(folder)) {
-                    throw new StorageFailure(
-                            "An earlier release used " + folder + ", but its log/ and stores/ are empty."
-                                    + " Mount their disks. If those are lost, empty the whole folder");
+                    throw notMounted(folder);
+                }
+                if (hasHeldReplicas(disk)) {
+                    disk.open(UPGRADED).close();
                 }
                 ClusterId.save(disk, ClusterId.UPGRADED);
+            }
+            if (Files.exists(folder.resolve(UPGRADED)) && !hasHeldReplicas(disk)) {
+                throw notMounted(folder);
             }
             History history = History.of(MapFile.load(disk));
             if (history.version() > 0 || hasReplicas(folder) || Files.isDirectory(folder.resolve(STORES))) {
@@ -82,6 +91,16 @@ public final class DataFolder {
             disk.delete(ClusterId.FILE);
             return History.of(MapFile.load(disk));
         }
+    }
+
+    private static StorageFailure notMounted(Path folder) {
+        return new StorageFailure("An earlier release used " + folder + ", but its log/ and stores/ are empty."
+                + " Mount their disks. If those are lost, empty the whole folder");
+    }
+
+    /** A segment alone doesn't show that, since any start makes a blank one. */
+    private static boolean hasHeldReplicas(Disk disk) {
+        return !StoreFolder.stores(disk).isEmpty() || SharedLog.hasBeenWritten(disk);
     }
 
     /** The URLs of the nodes that have joined, by the folder's map. */

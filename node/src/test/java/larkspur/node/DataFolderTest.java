@@ -24,7 +24,7 @@ class DataFolderTest {
     Path folder;
 
     private void writeLog() throws IOException {
-        Files.writeString(Files.createDirectories(folder.resolve("log")).resolve("1"), "entries");
+        Files.writeString(Files.createDirectories(folder.resolve("log")).resolve("000000000001.log"), "entries");
     }
 
     @Test
@@ -80,6 +80,35 @@ class DataFolderTest {
         assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
         writeLog();
         assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+    }
+
+    /** A start that is refused for want of its log leaves a blank segment under the mount point. */
+    @Test
+    void alsoAfterAFirstStartThatFailed() throws IOException {
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        writeLog();
+        DataFolder.identify(folder);
+        LayoutFile.check(folder, "node 0", "secret");
+        Files.move(folder.resolve("log"), folder.resolve("mounted"));
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
+        writeBlankLog();
+        assertThatThrownBy(() -> DataFolder.identify(folder)).hasMessageContaining("Mount their disks");
+        writeLog();
+        assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+    }
+
+    @Test
+    void butNotANodeThatHasNeverHeldAReplica() throws IOException {
+        Files.writeString(folder.resolve("layout"), "a release after 0.1.0, node 0\n");
+        writeBlankLog();
+        for (int start = 0; start < 2; start++) {
+            assertThat(DataFolder.identify(folder).cluster()).isEqualTo(ClusterId.UPGRADED);
+            LayoutFile.check(folder, "node 0", "secret");
+        }
+    }
+
+    private void writeBlankLog() throws IOException {
+        Files.write(Files.createDirectories(folder.resolve("log")).resolve("000000000001.log"), new byte[4096]);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package larkspur.storage;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,16 @@ final class Segment {
                 .filter(name -> name.matches("\\d{12}\\" + SUFFIX))
                 .map(name -> Long.parseLong(name.replace(SUFFIX, "")))
                 .toList();
+    }
+
+    /** One that can't be read may hold anything. */
+    static boolean startsBlank(Disk disk, long number) {
+        try (Disk.File file = disk.open(path(number))) {
+            int length = (int) Math.min(HEADER_BYTES, file.size());
+            return Arrays.equals(file.read(0, length), new byte[length]);
+        } catch (Corruption _) {
+            return false;
+        }
     }
 
     /** A file that has been written whole, so that later syncs have no block to allocate and no size to record. */

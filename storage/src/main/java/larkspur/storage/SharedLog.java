@@ -88,6 +88,11 @@ public final class SharedLog implements AutoCloseable {
         return segments.size() == 1 && current().end() == 0;
     }
 
+    /** Whether a log that is closed has ever been written to. It reads only the start of each segment. */
+    public static boolean hasBeenWritten(Disk disk) {
+        return Segment.numbers(disk).stream().anyMatch(number -> !Segment.startsBlank(disk, number));
+    }
+
     /** Writes a blank log's first frame, so that from now on a blank one is known to be a lost one. */
     public void begin() {
         startFrame();
