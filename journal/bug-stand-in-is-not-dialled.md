@@ -10,6 +10,6 @@
 
 **Not used.** Falling back on the map's address is simpler. But a backup that is restored elsewhere has the original's addresses in its map, and its nodes would stop the original's as their twins.
 
-**Tests.** `IdentityTest.aFoundersStandInIsDialledWhereItIsForAsLongAsItIsHeardThere` and `MembershipIT.aNodeThatRestartsWithTheOldListReachesAFoundersStandIn`.
+**Tests.** `IdentityTest.aFoundersStandInIsDialledWhereItIsForAsLongAsItIsHeardThere` and `PeerNetworkTest.aListedNodeThatHasMovedIsDialledWhereItIs`. A test on real processes passed without the fix too, since the stand-in dialled first, and was dropped.
 
 **Cost.** A new field in the heartbeat. While the directory has no leader, a node finds the stand-in only through a node that has heard it.

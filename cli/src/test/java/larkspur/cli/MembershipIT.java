@@ -285,34 +285,6 @@ class MembershipIT {
         }
     }
 
-    /** Nodes 1 and 5 share no group, so the stand-in has no reason to dial. */
-    @Test
-    void aNodeThatRestartsWithTheOldListReachesAFoundersStandIn() throws Exception {
-        try (var cluster = TestCluster.up(dir, "--nodes=6", "--shards=6", "--warm-up=0s")) {
-            int port = cluster.url(5).getPort();
-            cluster.kill(5);
-            Disks.delete(Path.of(cluster.node(5).path("data_dir").asString()));
-            cluster.startByHand(
-                    5,
-                    Map.of(),
-                    word -> word.replaceAll("127.0.0.1:(%d|%d)\\b".formatted(port, port + 100), "127.0.0.2:$1"),
-                    "--listen=127.0.0.2");
-            await().atMost(Run.PATIENCE).until(() -> Api.isOk(URI.create("http://127.0.0.2:" + port + "/readyz")));
-            cluster.kill(1);
-            cluster.startByHand(1);
-            cluster.awaitReady(1);
-
-            Api throughOne = new Api(
-                    List.of(cluster.url(1)), cluster.file().path("operator_key").asString(), cluster.trust());
-            await().atMost(Run.PATIENCE)
-                    .until(() -> throughOne
-                                    .get("/v1/cluster")
-                                    .at("/nodes/5/replicas")
-                                    .size()
-                            > 0);
-        }
-    }
-
     private static ProcessBuilder nodeTwoElsewhere(TestCluster cluster, Path otherFolder) throws Exception {
         List<String> elsewhere = new ArrayList<>();
         cluster.node(2).path("command").forEach(word -> elsewhere.add(word.asString()));

@@ -201,6 +201,18 @@ class PeerNetworkTest {
     }
 
     @Test
+    void aListedNodeThatHasMovedIsDialledWhereItIs() {
+        start(1);
+        PeerNetwork zero = startAsZero(loop, NOON, new CopyOnWriteArrayList<>());
+        loop.call(() -> {
+            zero.relist(List.of(addresses.get(0), addresses.get(0)));
+            zero.locateMoved(node -> node == 1 ? addresses.get(1) : null);
+            return zero;
+        });
+        sendUntilHeard(zero, "found");
+    }
+
+    @Test
     void aLoneProcessWhoseClockIsBehindTakesThePlaceOfOneThatFellSilent() {
         start(1);
         List<String> told = new CopyOnWriteArrayList<>();
