@@ -277,3 +277,5 @@ A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). 
 
 `UncertainPaymentTest` and the outside check's `test_restores.py` each had a stuck order with `charge: unknown` as a legal record. Both now expect a broken promise, and the latter's legal record has an order that is replaying.
 `HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline` is now the case that is fixed. Its old script, with 20 orders for one, is `norIfThatAlsoRefusesLookUps`, which is still expected to fail.
+
+`ArchiveTest.aNodeThatSawACopyHoldsNothingUpOnceItIsDown` asked for [a bug](bug-archive-copy-is-written-to.md): that a node's report of a missing file be forgotten. Its successor has the node agree again before it is killed.

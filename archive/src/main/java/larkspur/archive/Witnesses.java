@@ -52,6 +52,9 @@ final class Witnesses {
     /** How often each node has been asked since it last answered. One that is down must not slow every batch. */
     private final Map<Integer, Integer> unanswered = new HashMap<>();
 
+    /** Those whose last answer was that a file is missing. Their silence doesn't take that back. */
+    private final Set<Integer> dissenters = new HashSet<>();
+
     /** Those for which a read is under way. A vault that hangs must not gather more. */
     private final Set<Integer> askers = new HashSet<>();
 
@@ -97,9 +100,11 @@ final class Witnesses {
     private boolean isConfirmed(Inquiry inquiry) {
         List<Integer> others = others(inquiry);
         return (others.isEmpty() || !inquiry.finders.isEmpty())
-                && others.stream()
-                        .allMatch(node ->
-                                inquiry.finders.contains(node) || unanswered.getOrDefault(node, 0) > PATIENT_ASKS);
+                && others.stream().allMatch(node -> inquiry.finders.contains(node) || isPassedOver(node));
+    }
+
+    private boolean isPassedOver(int node) {
+        return unanswered.getOrDefault(node, 0) > PATIENT_ASKS && !dissenters.contains(node);
     }
 
     private List<Integer> others(Inquiry inquiry) {
@@ -114,6 +119,11 @@ final class Witnesses {
             return;
         }
         unanswered.remove(from);
+        if (sighting.getMissing()) {
+            dissenters.add(from);
+        } else {
+            dissenters.remove(from);
+        }
         Inquiry inquiry = awaited.get(sighting.getIndex());
         if (inquiry != null && sighting.getFound()) {
             inquiry.finders.add(from);

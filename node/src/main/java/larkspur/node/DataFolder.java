@@ -93,8 +93,8 @@ public final class DataFolder {
         }
     }
 
-    private static StorageFailure notMounted(Path folder) {
-        return new StorageFailure("An earlier release used " + folder + ", but its log/ and stores/ are empty."
+    private static IllegalStateException notMounted(Path folder) {
+        return new IllegalStateException("An earlier release used " + folder + ", but its log/ and stores/ are empty."
                 + " Mount their disks. If those are lost, empty the whole folder");
     }
 

@@ -305,22 +305,28 @@ class ArchiveTest {
             int sold = shop.sell(1).size();
             shop.idle(90);
             assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
+            shop.world.vaults.begin(2, Vaults.Trouble.DOWN);
+            shop.idle(20);
+            assertThat(ordersOnNodes(shop)).isGreaterThanOrEqualTo(sold);
 
+            shop.world.vaults.end(2);
             astray.forEach(shop.world.vaults::end);
             awaitOrdersOnNodes(shop, 0);
         });
     }
 
     @Test
-    void aNodeThatSawACopyHoldsNothingUpOnceItIsDown() {
+    void aNodeThatIsDownHoldsNothingUpUnlessItHadFoundAFileMissing() {
         withArchivedOrder((shop, _) -> {
             shop.world.vaults.showCopy(2);
             shop.sell(1);
             shop.idle(20);
-            shop.world.fleet.cluster().kill(2);
+            shop.world.vaults.end(2);
             awaitOrdersOnNodes(shop, 0);
 
-            shop.world.vaults.end(2);
+            shop.sell(1);
+            shop.world.fleet.cluster().kill(2);
+            awaitOrdersOnNodes(shop, 0);
             shop.world.fleet.cluster().start(2);
         });
     }
