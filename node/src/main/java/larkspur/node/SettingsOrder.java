@@ -9,8 +9,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Tells which of two welcomes has the later settings, since a node on an old disk remembers keys that have been revoked. A founder's
- * own answer is always the latest. Of two others, that one is later whose holder saw a founder replace the other. Only if that
- * decides nothing do the founders' clocks count.
+ * own answer is always the latest. Of two others, the one that a founder gave out later is, unless a node has seen a founder's clock go
+ * back between them. It notes no other change, since one may be taken back, and nodes on new disks would not know that.
  */
 final class SettingsOrder {
     private static final int MOST_REPLACED = 64;
@@ -34,15 +34,20 @@ final class SettingsOrder {
         if (!same && !source.getFirstHand()) {
             return source;
         }
+        boolean clockWentBack = source.getIssuedMillis() <= former.getIssuedMillis();
         List<Integer> replaced = Stream.of(
-                        same ? List.<Integer>of() : List.of(checksumOf(former)),
+                        (!same && clockWentBack) ? List.of(checksumOf(former)) : List.<Integer>of(),
                         former.getReplacedList(),
                         source.getReplacedList())
                 .flatMap(List::stream)
                 .distinct()
                 .limit(MOST_REPLACED)
                 .toList();
-        return source.toBuilder().clearReplaced().addAllReplaced(replaced).build();
+        return source.toBuilder()
+                .setIssuedMillis(((same && clockWentBack) ? former : source).getIssuedMillis())
+                .clearReplaced()
+                .addAllReplaced(replaced)
+                .build();
     }
 
     /** The welcome with the source's settings, and with its own number and map. */

@@ -162,6 +162,31 @@ class ApplicantTest {
         assertThat(limitOf(applicant.enter(Trust.SYSTEM, Duration.ZERO))).isEqualTo(OLD_LIMIT);
     }
 
+    /** It has had a new disk since, and so never saw the change that was taken back. */
+    @Test
+    void andKeepsThoseThoughAnOldDiskSawThemReplaced() throws Exception {
+        HttpServer founder = server();
+        HttpServer member = server();
+        Welcome first = welcome(founder, OLD_LIMIT).setIssuedMillis(1).build();
+        Welcome oldDisk = given(first, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
+        answer(member, 0, oldDisk.toBuilder());
+        Welcome own = welcome(founder, OLD_LIMIT).setIssuedMillis(3).build();
+
+        assertThat(applicant(member).withLaterSettings(own, List.of(), Trust.SYSTEM))
+                .isEmpty();
+        assertThat(SettingsOrder.isLater(own, oldDisk)).isTrue();
+    }
+
+    @Test
+    void aClockThatWentBackBeforeTheChangeIsNoticedToo() throws Exception {
+        HttpServer founder = server();
+        Welcome oldDisk = welcome(founder, OLD_LIMIT).setIssuedMillis(9).build();
+        Welcome restarted = given(oldDisk, welcome(founder, OLD_LIMIT).setIssuedMillis(1));
+        Welcome changed = given(restarted, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
+
+        assertThat(SettingsOrder.isLater(oldDisk, changed)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void ofSettingsThatAnEarlierReleaseStoredOnlyThoseOfAClusterAtWorkReplaceItsOwn(boolean atWork) throws Exception {
