@@ -6,7 +6,7 @@
 
 **Cause.** The gate keeps a turn only for a caller that asks again within 15 ms. Queued calls ask every 5 ms, and `LookUpQueue` asked ten times a second.
 
-**Fix.** It asks as often as they do, unless the provider is down. All 150 were then looked up within a minute. That was not enough in simulation: it shared its turns with the look-ups of the steps, which could always ask first. It now has a lane of its own.
+**Fix.** It asks as often as they do, unless the provider is down. All 150 were then looked up within a minute. That was not enough in simulation: it shared its turns with the look-ups of the steps, which could always ask first. It now has a lane of its own. In one real run of that build 4 of the 150 were left after about 80 s, and falling.
 
 **Test.** `RestartInOutageTest.stuckOrdersAreLookedUpWhileABacklogTakesAllOfPaymentsCapacity`. None of its 20 orders was looked up before.
 

@@ -8,6 +8,8 @@
 
 **Fix.** The limit holds for as long as the disk is short, and parked calls count until verdicts make up for them. If nothing is left to try at the later steps and none is down, one order may go, to find out whether they work.
 
+That rule [has changed since](bug-pending-orders-stand-still-on-a-short-disk.md).
+
 **A wrong turn.** That one order first went in an outage too. With 24 shards and that budget, free room still fell to 20 MiB.
 
 **Test.** `FullDiskTest.alsoIfTheWarehouseIsDownForManyRetryBudgets`, which never came to rest before. The tester's script now authorized 276 of 3,484 in the outage, and all had settled 50 s after it. One run.

@@ -38,6 +38,9 @@ public final class Dispatcher {
     /** As long as the first back-off. */
     private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
 
+    /** After a call was parked. The next may be parked too, and a short retry budget would soon fill a short disk with them. */
+    private static final long SCOUT_PAUSE_MILLIS = 30_000;
+
     private record Permits(Gate.Permit call, LookUp lookUp) {}
 
     private final ServiceStore store;
@@ -60,6 +63,7 @@ public final class Dispatcher {
     private boolean polling;
     private long forwardBytesInFlight;
     private long parkedBytes;
+    private long scoutAtMillis;
     private boolean failingElsewhere;
 
     public Dispatcher(
@@ -171,20 +175,22 @@ public final class Dispatcher {
         return forward.anyDue();
     }
 
-    /** Whether only a new call can show if its forward operation works. */
-    boolean hasNothingToTry() {
-        return forwardBytesInFlight == 0 && arrivals.isEmpty() && forward.isEmpty();
-    }
-
-    boolean isDown() {
-        return forward.circuit.isDown();
+    /** Whether only a new call can show if its forward operation works, and it is time for one. */
+    boolean wantsAScout() {
+        return forwardBytesInFlight == 0
+                && arrivals.isEmpty()
+                && forward.isEmpty()
+                && store.elapsedMillis() >= scoutAtMillis;
     }
 
     /** Has the service park the task's call, which keeps its room. Returns what the rule threw, or null. */
     @Nullable
     RuntimeException park(Task task, Consumer<OpenTransaction> rule) {
         RuntimeException failure = store.attempt(rule);
-        parkedBytes += failure == null && isForward(task.call) ? task.bytes() : 0;
+        if (failure == null && isForward(task.call)) {
+            parkedBytes += task.bytes();
+            scoutAtMillis = store.elapsedMillis() + SCOUT_PAUSE_MILLIS;
+        }
         return failure;
     }
 

@@ -10,9 +10,6 @@ import larkspur.saga.transactions.ServiceStore;
  * behind. The rest share an allowance of bytes, which an order gives back once it is through, and keeps if it is parked there.
  */
 final class LaterSteps {
-    /** In an outage, since each order that is let through gets stuck too. A health check ends the wait sooner, if there is one. */
-    private static final long SCOUT_AFTER_MILLIS = 30_000;
-
     private final ServiceStore store;
     private List<Dispatcher> steps = List.of();
 
@@ -25,9 +22,6 @@ final class LaterSteps {
     private long leastBytes;
 
     private long allowanceBytes;
-
-    /** When the steps last had room, or a call of their own to try. */
-    private long busyMillis;
 
     LaterSteps(ServiceStore store) {
         this.store = store;
@@ -50,10 +44,7 @@ final class LaterSteps {
         leastBytes = limited ? Math.min(leastBytes, bytes) : bytes;
         // What a group may write in a pulse is its share of a quarter of the spare room, and shrinks as that is used.
         allowanceBytes = store.backpressure().roomBytes() - (bytes - leastBytes);
-        long now = store.elapsedMillis();
-        if (allowanceBytes > 0 || !steps.stream().allMatch(Dispatcher::hasNothingToTry)) {
-            busyMillis = now;
-        } else if (now - busyMillis >= SCOUT_AFTER_MILLIS || steps.stream().noneMatch(Dispatcher::isDown)) {
+        if (allowanceBytes <= 0 && steps.stream().allMatch(Dispatcher::wantsAScout)) {
             // Parked orders make no calls, so one order at a time must find out whether the steps work again.
             allowanceBytes = 1;
         }
