@@ -15,9 +15,11 @@ once the request has been acknowledged. No fixed wait is long enough.
 | HTTP/1.1 | The answer's first byte, which is always `H` | A closed socket answers data with a reset, and never acknowledges it. The node asks the kernel what is unacknowledged (`SendQueue`) |
 
 `100 Continue` would have been plainer, but not every proxy passes over one that it did not ask for. Only Linux is asked, so elsewhere HTTP/1.1 has the 25 ms alone.
-A proxy that keeps its connection open for a caller who has gone still hides that, as before.
 
-**Tests.** `LateRequestTest.norDoesOneWhoseHangUpIsFarBehindIt`, and `CallerPresenceTest`. The tester's script then made 0 of 12 orders at 1, 80 and 400 ms, and twice behind nginx. Callers that were there
+**Still open behind a proxy.** A new model tester cut the link between the caller and a stock proxy instead: 12 of 12 refused keys had an order behind nginx, and 4 of 12 behind HAProxy in TCP mode. The proxy answers before
+the hang-up reaches it, and a node can't ask past it. So this is the case of bug 10 that can't be had, and the manual had made it sound rarer than it is.
+
+**Tests.** `LateRequestTest.norDoesOneWhoseHangUpIsFarBehindIt`, and `CallerPresenceTest`. The tester's script then made 0 of 12 orders at 1, 80 and 400 ms, and twice with nginx on the caller's side of the link. Callers that were there
 were accepted through curl, Python, nginx and HAProxy, with and without TLS.
 
 **Cost.** For five minutes after a refusal in their shard, callers without a token wait for a round trip and their own delayed acknowledgement, where they waited 25 ms. On a crowded machine the median
