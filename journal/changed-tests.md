@@ -250,6 +250,7 @@ The API's `LargeFleetTest` gave a bulk replay's one round of 4,000 shards a seco
 | Seed | What happened | The judge now |
 |---|---|---|
 | 8005781, 9007013 | A bulk replay was running when the disks were copied, and took the order afterwards. The restore forgot that, but not the hold. The judge knew a job only by when it was sent | Reads the running jobs from the leaders' stores at each copy. Each explains one hold, as a job that was sent just afterwards does |
+| 9203633 | A job was sent before the copy, while intake had no leader, and started after it | Goes by when a job was answered, as it did for the replay of one order |
 | 9021897 | Two of three nodes had restarted. An order was sent to the third 22 ms after the later start, and the cold start came 0.6 s after that. It rightly read `charge: unknown` | Takes a start to last until a cold start, if that comes while the node is not yet ready. `verify` knows only when a process began, and could fail wrongly in that window |
 `log/` now holds an empty file beside its segments. `LogSizeTest`, `LostDiskTest`, `LargeSnapshotTest`, `DamagedCopiesTest` and `GrowthTest` took all its names for segments, and now take those that end in `.log`, with the same limits. The simulation's
 `MemoryEngine` makes a file when a store is opened, as the real one does.

@@ -134,8 +134,10 @@ final class Clients {
                     JsonNode answer = result instanceof HttpResponse response && response.status() / 100 == 2
                             ? JsonMapper.shared().readTree(response.body())
                             : null;
-                    if (replays && tookNothing(result, answer)) {
-                        acceptedReplays.remove(job);
+                    if (replays && acceptedReplays.remove(job) && !tookNothing(result, answer)) {
+                        acceptedReplays.add(job.toBuilder()
+                                .setAnsweredMicros(story.micros())
+                                .build());
                     }
                     then.accept(answer);
                 });
