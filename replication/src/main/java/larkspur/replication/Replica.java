@@ -321,7 +321,7 @@ final class Replica {
         if (notedEpoch != epoch || (notePutOff && host.pulse.isSecond())) {
             notedEpoch = epoch;
             notePutOff = false;
-            host.log.sync();
+            host.log.syncAndSeal();
             notesUnderWay++;
             host.rowsWorker.call(() -> folder.noteEpoch(epoch), noted -> {
                 notesUnderWay--;

@@ -44,6 +44,7 @@ public final class SharedLog implements AutoCloseable {
     /** The disk had no room for one. Until the next {@link #shrink} none is tried. */
     private boolean sparePutOff;
 
+    private boolean sealed;
     private boolean stretched;
     private boolean squeezed;
 
@@ -96,7 +97,20 @@ public final class SharedLog implements AutoCloseable {
     /** Writes a blank log's first frame, so that from now on a blank one is known to be a lost one. */
     public void begin() {
         startFrame();
+        syncAndSeal();
+    }
+
+    /**
+     * Syncs, and ends the log with a frame that says nothing new. Damage to the last frame passes for a torn write, so call this before a file
+     * outside the log comes to depend on a record.
+     */
+    public void syncAndSeal() {
         sync();
+        if (!sealed) {
+            startFrame();
+            sync();
+            sealed = true;
+        }
     }
 
     /** For a store with no other copy, which must not go on as if the damaged log had been empty. */
@@ -149,6 +163,7 @@ public final class SharedLog implements AutoCloseable {
     private void writeFrame() {
         current().append(frame);
         frame.clear();
+        sealed = false;
     }
 
     /**

@@ -390,6 +390,45 @@ class DamagedCopiesTest {
         }
     }
 
+    /** A bad last frame passes for a torn one, so nothing outside the log may depend on that frame. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBadBitInAnyOfTheFramesOfAStartIsMadeGood(boolean onAnEmptyDisk) {
+        Office young = young(3);
+        young.cluster.kill(2);
+        SimulatedDisk disk = young.cluster.disk(2);
+        if (onAnEmptyDisk) {
+            disk.wipe();
+        }
+        young.simulation.network().isolate(2);
+        young.cluster.start(2);
+        if (!onAnEmptyDisk) {
+            young.run(0.2);
+        }
+        young.cluster.kill(2);
+        SimulatedDisk sound = disk.backUp();
+        String path = oldest(disk, "log");
+        int lastSector = (writtenBytes(disk, path) - 1) / 512;
+        for (int sector = Math.max(0, lastSector - 4); sector <= lastSector; sector++) {
+            disk.restore(sound);
+            disk.flipBit(path, sector * 512 + 1);
+            assertThatCode(() -> young.cluster.start(2)).doesNotThrowAnyException();
+            young.cluster.kill(2);
+        }
+        young.simulation.network().heal();
+        young.cluster.start(2);
+        young.checkEveryReplica();
+    }
+
+    private static int writtenBytes(SimulatedDisk disk, String path) {
+        byte[] bytes = disk.open(path).read(0, (int) disk.open(path).size());
+        int end = bytes.length;
+        while (bytes[end - 1] == 0) {
+            end--;
+        }
+        return end;
+    }
+
     /** Each differs from the rest of the folder by just the one change of the log's number that the stop made. */
     @ParameterizedTest
     @ValueSource(strings = {"an earlier log", "an earlier log, copied over", "a later log"})
@@ -430,10 +469,7 @@ class DamagedCopiesTest {
     private static void loseTheLogsEnd(SimulatedDisk disk, boolean cut) {
         String path = oldest(disk, "log");
         byte[] bytes = disk.open(path).read(0, (int) disk.open(path).size());
-        int end = bytes.length;
-        while (bytes[end - 1] == 0) {
-            end--;
-        }
+        int end = writtenBytes(disk, path);
         disk.delete(path);
         try (Disk.File segment = disk.open(path)) {
             segment.write(
