@@ -11,3 +11,7 @@
 **Test.** `RestartInOutageTest.aLookUpThatFailsAtPaymentIsNotBlamedOnTheWarehouse`.
 
 **Cost.** One write for each such failure, which the gate paces, and one more field in an event.
+
+**What is left.** A new model tester found that 43 of 60 orders still blamed the warehouse after 40 s, since only probes are let through. There was no time for a second fix, which would need a clock for the other provider's outage.
+`RestartInOutageTest.aWholeBacklogAtTheWarehouseBlamesPaymentForItsLookUps` is expected to fail. In one of that tester's runs, 1,448 of 3,000 such orders were not stuck 26 s past their budget.
+That did not repeat after [later changes to the dispatcher](bug-look-ups-starve-behind-a-backlog.md), in one run on real processes and in three scripts of the simulation, and its cause is not known.

@@ -19,3 +19,5 @@ Test: `ApplicantTest.andKeepsThoseThoughAnOldDiskSawThemReplaced`. What is left 
 
 **Cost.** While no founder runs, each node that joined asks up to eight more nodes a second, and a start takes up to 2 s longer if one of those hangs.
 A node on an old disk that starts while no other answers has only its old keys, until a second or so after the first one does.
+
+`ApplicantTest.anOldDiskLosesToANodeThatJoinedAfterTheFoundersClockWentBack` is expected to fail.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Where a node that has joined gets its settings when it starts again. */
@@ -175,6 +176,16 @@ class ApplicantTest {
         assertThat(applicant(member).withLaterSettings(own, List.of(), Trust.SYSTEM))
                 .isEmpty();
         assertThat(SettingsOrder.isLater(own, oldDisk)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "the time is all that orders the two", withExceptions = AssertionError.class)
+    void anOldDiskLosesToANodeThatJoinedAfterTheFoundersClockWentBack() throws Exception {
+        HttpServer founder = server();
+        Welcome oldDisk = welcome(founder, OLD_LIMIT).setIssuedMillis(9).build();
+        Welcome joinedSince = welcome(founder, NEW_LIMIT).setIssuedMillis(2).build();
+
+        assertThat(SettingsOrder.isLater(oldDisk, joinedSince)).isFalse();
     }
 
     @Test

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes start while a provider is down, so no order can be looked up there. */
 class RestartInOutageTest {
@@ -69,6 +70,26 @@ class RestartInOutageTest {
                 assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
             });
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a look-up that had a probe's turn is reported", withExceptions = AssertionError.class)
+    void aWholeBacklogAtTheWarehouseBlamesPaymentForItsLookUps() {
+        Plan plan = Shop.small(Duration.ofSeconds(30), Duration.ofSeconds(1), 402);
+        List<SeenOrder> backlog = BeyondARestoreTest.outcome(plan, Plant.NONE, shop -> {
+            shop.fail("refuse reserve");
+            List<Exchange> orders = shop.place(400);
+            shop.idle(6);
+            shop.world.backups.restore(shop.world.backups.take(), () -> {
+                shop.heal();
+                shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            });
+            shop.awaitNodes();
+            shop.idle(10);
+            return shop.read(orders);
+        });
+
+        assertThat(backlog).extracting(SeenOrder::getReason).containsOnly("payment_unavailable");
     }
 
     /** The warehouse's steps look the order up at payment first. The warehouse was down before the restart, or only slow. */
