@@ -18,14 +18,17 @@ import larkspur.storage.SharedLog;
  * <p>It is stored as the base of a log that has no entries.
  */
 final class CommitMark {
-    private final SharedLog shared;
     private final GroupLog log;
     private final GroupLog record;
 
+    /** Damage to the log may have taken a later mark. */
+    private final boolean inDoubt;
+
     CommitMark(SharedLog shared, String store) {
-        this.shared = shared;
+        String name = store + "@commit";
         this.log = shared.group(store);
-        this.record = shared.group(store + "@commit");
+        this.record = shared.group(name);
+        this.inDoubt = shared.mayLackLastRecordOf(name);
     }
 
     /** Takes the leader's commit index. Its term's first entry commits before it writes, so every write has a mark of its term. */
@@ -48,8 +51,7 @@ final class CommitMark {
         if (mark.equals(Position.START)) {
             return;
         }
-        // Damage that may have taken a vote may have taken a later mark.
-        if (log.holds(mark) && log.last().term() == mark.term() && !shared.areVotesInDoubt()) {
+        if (log.holds(mark) && log.last().term() == mark.term() && !inDoubt) {
             long committed = Math.max(mark.index(), Math.max(log.knownCommitted(), checkpoint.index()));
             long last = log.lastIndex();
             // A change of members has taken effect without a commit.

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import larkspur.platform.Disk;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ final class LogRecovery {
 
     /** Whether any was found since a segment last restated the groups' votes, so that a later vote may be missing. */
     boolean votesInDoubt;
+
+    /** The groups that have a record after the last damage. */
+    final Set<String> writtenSinceDamage = new HashSet<>();
 
     /** The last segment that a frame has said the log goes on in. It is whole, and must stay even if it is empty. */
     long promisedNumber;
@@ -90,9 +95,17 @@ final class LogRecovery {
             body.get(name);
             if (name.length == 0) {
                 promisedBytes = body.getInt();
-            } else if (!groups.apply(new String(name, UTF_8)).recover(body, segment, version)) {
-                found(segment.damagedAt(body.position()));
+            } else {
+                readRecord(new String(name, UTF_8), body, segment, version);
             }
+        }
+    }
+
+    private void readRecord(String group, ByteBuffer body, Segment segment, int version) {
+        if (!groups.apply(group).recover(body, segment, version)) {
+            found(segment.damagedAt(body.position()));
+        } else if (damage != null && segment.number() != cutNumber) {
+            writtenSinceDamage.add(group);
         }
     }
 
@@ -109,6 +122,7 @@ final class LogRecovery {
 
     private void found(Corruption next) {
         votesInDoubt = true;
+        writtenSinceDamage.clear();
         if (damage == null) {
             damage = next;
         }

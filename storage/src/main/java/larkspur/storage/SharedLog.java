@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import larkspur.platform.Disk;
@@ -38,6 +39,7 @@ public final class SharedLog implements AutoCloseable {
     private ByteBuffer frame = ByteBuffer.allocate(FIRST_FRAME_BYTES);
     private final @Nullable Corruption damage;
     private final boolean votesInDoubt;
+    private final Set<String> writtenSinceDamage;
     private @Nullable Segment spare;
     private boolean preparingSpare;
 
@@ -59,6 +61,7 @@ public final class SharedLog implements AutoCloseable {
         segments.addAll(recovery.segments);
         damage = recovery.damage;
         votesInDoubt = recovery.votesInDoubt;
+        writtenSinceDamage = recovery.writtenSinceDamage;
         // A spare may be only partly allocated. In a damaged log, a segment may only look like a spare.
         while (damage == null
                 && !segments.isEmpty()
@@ -80,8 +83,13 @@ public final class SharedLog implements AutoCloseable {
     }
 
     /** Whether that damage may have taken a group's last vote. Each segment restates those. */
-    public boolean areVotesInDoubt() {
+    boolean areVotesInDoubt() {
         return votesInDoubt;
+    }
+
+    /** Whether that damage may have taken this group's last record. */
+    public boolean mayLackLastRecordOf(String group) {
+        return votesInDoubt && !writtenSinceDamage.contains(group);
     }
 
     /** Whether it has never been written to. */

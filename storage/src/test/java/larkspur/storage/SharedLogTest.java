@@ -134,6 +134,16 @@ class SharedLogTest {
     }
 
     @Test
+    void vouchesForAGroupsLastRecordOnlyIfItFollowsTheDamage() {
+        append("a", 2);
+        append("b", 1);
+        spoil(1, 1, 5);
+        restart();
+        assertThat(log.mayLackLastRecordOf("a")).isTrue();
+        assertThat(log.mayLackLastRecordOf("b")).isFalse();
+    }
+
+    @Test
     void reportsABadLastFrameOfAnOlderSegment() {
         append("a", 10);
         spoil(1, 8, 17);

@@ -38,6 +38,10 @@ class CommitMarkTest {
 
     @Test
     void oneThatNeverLeftItsLeaderIsDropped() {
+        assertThatAWriteOfTheLeaderAloneIsDropped();
+    }
+
+    private void assertThatAWriteOfTheLeaderAloneIsDropped() {
         simulation.network().isolate(LEADER);
         terms.getLast().put(KEY, VALUE);
         simulation.runFor(Duration.ofMillis(10));
@@ -46,6 +50,20 @@ class CommitMarkTest {
         assertThat(readAfterStart()).isNull();
         NODES.forEach(cluster::kill);
         assertThat(readAfterStart()).isNull();
+    }
+
+    /** Every start finds the damage again, until its segment is recycled. */
+    @Test
+    void alsoIfItsLogWasDamagedEarlier() {
+        cluster.kill(LEADER);
+        SimulatedDisk disk = cluster.disk(LEADER);
+        disk.flipBit("log/000000000001.log", 2 * 512 + 20);
+        cluster.start(LEADER);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.stores(LEADER).status().getFirst().leadership().node())
+                .isEqualTo(LEADER);
+
+        assertThatAWriteOfTheLeaderAloneIsDropped();
     }
 
     /** The power fails at the very moment of the answer, and the follower that had the write goes back to before it. */
