@@ -21,7 +21,7 @@ it read `cancelled` and `uncharged`, under a lower version, and its shipment was
 The three seeds pass, which proves little, since every seed's timing has changed. [The start gate's model](start-gate.md#the-model) has the rule too.
 
 **Cost.** A commit takes three syncs in a row where it took two, and its leader syncs once more for each batch. Two clusters took single orders in turn on a machine that was loaded to nearly three times its cores.
-In four rounds of 400 the median accept was 16.5 to 18.5 ms before and 18.9 to 22.1 ms after. The cost at a sale's rate has not been measured.
+In four rounds of 400 the median accept was 16.5 to 18.5 ms before and 18.9 to 22.1 ms after. At 1,500 orders a second on a quiet machine, [the accept times](../docs/performance.md) were those of 0.2.0.
 
 ## What is left
 

@@ -280,3 +280,16 @@ A cold start now [waits three heartbeats](bug-two-clusters-after-a-restore.md). 
 `HoldExpiryTest.norDoesItAtAWarehouseThatIgnoresItsDeadline` is now the case that is fixed. Its old script, with 20 orders for one, is `norIfThatAlsoRefusesLookUps`, which is still expected to fail.
 
 `ArchiveTest.aNodeThatSawACopyHoldsNothingUpOnceItIsDown` asked for [a bug](bug-archive-copy-is-written-to.md): that a node's report of a missing file be forgotten. Its successor has the node agree again before it is killed.
+
+## A second reading of these
+
+A model that wrote none of them read the changes from e65bd46a to d05d1e97. Four let more through than their reasons needed.
+
+| Change | Outcome |
+|---|---|
+| `BacklogLimitTest`'s sale began 3 s later | That hid a bug of [the wait at a cold start](bug-two-clusters-after-a-restore.md): with an even load, 191 orders got `backlog_full` while the first 255 of 2,400 were accepted. The old timing is back as two tests that are expected to fail. There was no time for a fix |
+| The simulated operator ended the hold of two empty nodes | Undone. The hold was needless after all, and an empty node no longer waits for a voter that its groups have removed |
+| A start lasted until its cold start | Undone, since it excused more than seed 9021897 needed. Such a seed will fail again |
+| A letter that was taken before the copy could explain a forgotten hold | It must have been taken in the forgotten time |
+
+Two of 30,000 seeds from 9300000 failed at 92a7c9a5, and neither has been fixed. In 9327010 a restart of all nodes, after a restore, took a stuck order's dead letter away. In 9323335 an order read `hold_expired` earlier than the judge allows.

@@ -27,9 +27,6 @@ final class Caretaker {
 
     private static final Duration LONG_WITHOUT_LEADER = Duration.ofSeconds(20);
 
-    /** Longer than any storm, so that every node that can answer has. */
-    private static final Duration LONG_ON_HOLD = Duration.ofSeconds(40);
-
     /** What is to become of a node. */
     enum Wish {
         ACTIVE,
@@ -258,21 +255,8 @@ final class Caretaker {
         if (action == Topology.Action.DECLARE_GONE && !fleet.isInService(node)) {
             story.tell("node " + node + " is rebuilt with an empty disk");
             fleet.rebuild(node);
-            loop.schedule(LONG_ON_HOLD, () -> releaseIfTwoAreOnHold(node));
         }
         wish(node, fleet.isInService(node) ? Wish.ACTIVE : Wish.FORGOTTEN);
-    }
-
-    /** The runbook's step for two lost disks, since the rebuilt node may be the second on an empty folder. */
-    private void releaseIfTwoAreOnHold(int rebuilt) {
-        List<Integer> onHold = fleet.inService().stream()
-                .filter(node -> !fleet.cluster().disk(node).list("on-hold").isEmpty())
-                .toList();
-        if (onHold.size() > 1 && onHold.contains(rebuilt) && isDirectoryLongLeaderless()) {
-            story.tell("an operator ends the hold of nodes " + onHold);
-            onHold.forEach(
-                    node -> fleet.cluster().disk(node).open("on-hold/release").close());
-        }
     }
 
     private Runnable await(Object subject) {

@@ -60,6 +60,7 @@ record Excuses(Backups backups, List<Exchange> replays, TakenLetters taken) {
         return taken.of(hold.made().getOrder()).stream()
                 .filter(micros ->
                         sinceMicros < micros && replay.getSentMicros() <= micros && micros < hold.fromMicros())
+                .filter(micros -> backups.areForgottenTogether(micros, hold.fromMicros()))
                 .findFirst();
     }
 

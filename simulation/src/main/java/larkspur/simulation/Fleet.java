@@ -87,7 +87,6 @@ final class Fleet {
     private final Leaders leaders;
     private ClusterSettings settings;
     private long lastStartMicros;
-    private int lastStarted;
 
     Fleet(
             Plan plan,
@@ -281,18 +280,10 @@ final class Fleet {
                 plant.disk(machine.disk(), machine.loop())));
     }
 
-    /** A start lasts until its node is ready. A leader that has outlived its peers may write an order meanwhile, and so be unsure of it. */
-    private void noteColdStart() {
-        if (isAlive(lastStarted) && !isReady(lastStarted)) {
-            lastStartMicros = story.micros();
-        }
-    }
-
     private void boot(SimulatedProcess process, Stores stores) {
         int node = process.node();
         Host host = host(node);
         lastStartMicros = story.micros();
-        lastStarted = node;
         process.onHalt(halt -> haltIfGone(node, halt));
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
@@ -315,7 +306,7 @@ final class Fleet {
                         Optional.of(POISONED_CUSTOMER).filter(_ -> host.poisoned),
                         settings),
                 new Surroundings(node, loop, process.ticker(), network, clock, random).with(poison),
-                leaders.watch(process, plant.stores(stores), this::noteColdStart),
+                leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
                 List.of(client(process, Provider.PAYMENT)),
                 List.of(client(process, Provider.WAREHOUSE)),

@@ -100,7 +100,7 @@ final class Leaders {
     }
 
     /** The same stores, which now report each term that they serve. */
-    Stores watch(SimulatedProcess process, Stores stores, Runnable onColdStart) {
+    Stores watch(SimulatedProcess process, Stores stores) {
         return new TappedStores(stores) {
             @Override
             public void place(GroupId id, Assignment assignment, Function<Store, Store.Leader> onLeading) {
@@ -115,9 +115,6 @@ final class Leaders {
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
                     story.count("terms served", 1);
-                    if (store.isColdStart()) {
-                        onColdStart.run();
-                    }
                     cues.happened(Cues.Moment.BEGAN_TO_LEAD, process.node());
                     return term;
                 });

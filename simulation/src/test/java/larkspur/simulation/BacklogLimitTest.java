@@ -94,6 +94,23 @@ class BacklogLimitTest {
     @ParameterizedTest
     @ValueSource(doubles = {0, 1})
     void bothBoundsHoldOnceTheLimitIsLoweredAfterAnOutage(double busiestShare) {
+        // The sale begins as the nodes end their wait for later ones, before any shard has a leader.
+        assertBothBoundsAfterLowering(busiestShare, Duration.ofSeconds(3));
+    }
+
+    @Test
+    @ExpectedToFail(value = "the orders of a cold start's wait come at once", withExceptions = AssertionError.class)
+    void alsoIfAnEvenSaleBeginsWithTheRestart() {
+        assertBothBoundsAfterLowering(0, Duration.ZERO);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the orders of a cold start's wait come at once", withExceptions = AssertionError.class)
+    void orOneInASingleShard() {
+        assertBothBoundsAfterLowering(1, Duration.ZERO);
+    }
+
+    private static void assertBothBoundsAfterLowering(double busiestShare, Duration untilTheSale) {
         run(3, 100 * LIMIT, world -> {
             sell(world, 3 * SECONDS_TO_FILL, 1);
             world.providers.put(PAYMENT, "faults", "[]");
@@ -101,8 +118,7 @@ class BacklogLimitTest {
             assertThat(moving(world)).isZero();
             world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             world.fleet.setBacklogLimit(LIMIT);
-            // The sale begins as the nodes end their wait for later ones, before any shard has a leader.
-            world.simulation.runFor(Duration.ofSeconds(3));
+            world.simulation.runFor(untilTheSale);
 
             List<Exchange> placings = sell(world, SECONDS_TO_FILL + 4, busiestShare);
             assertThat(beforeTheFirstRefusal(placings)).isGreaterThanOrEqualTo(LIMIT * 9L / 10);
