@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
@@ -143,8 +144,15 @@ final class Inquiry {
                         && peersInDoubt().isEmpty());
     }
 
-    /** Those that vote in a group with this node, and are not known to be off hold. */
+    /** Those that vote in a group with this node, by the map or by what its peers hold, and are not known to be off hold. */
     private List<Integer> peersInDoubt() {
+        return Stream.concat(peersInDoubtByMap(), stores.forgetfulPeers(heardOffHold::contains).stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    private Stream<Integer> peersInDoubtByMap() {
         Map<GroupId, Membership> committed = stores.status().stream()
                 .collect(Collectors.toMap(Stores.ReplicaStatus::id, Stores.ReplicaStatus::members));
         return atlas.berths().stream()
@@ -152,10 +160,7 @@ final class Inquiry {
                 .filter(voters -> voters.contains(self.node()))
                 .flatMap(List::stream)
                 .filter(node ->
-                        node != self.node() && !heardOffHold.contains(node) && atlas.stateOf(node) != Seat.State.GONE)
-                .distinct()
-                .sorted()
-                .toList();
+                        node != self.node() && !heardOffHold.contains(node) && atlas.stateOf(node) != Seat.State.GONE);
     }
 
     /**

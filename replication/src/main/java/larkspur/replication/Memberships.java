@@ -13,6 +13,14 @@ public final class Memberships {
                 .toList();
     }
 
+    /**
+     * Those that may have gone on without one of the voters. One of two can promote a learner, and commit that with the learner alone.
+     * Of three, no step leads on without two of them.
+     */
+    static Stream<Integer> possibleVoters(Membership membership) {
+        return (membership.getVotersCount() > 2 ? membership.getVotersList() : members(membership)).stream();
+    }
+
     public static boolean includes(Membership membership, int node) {
         return membership.getVotersList().contains(node)
                 || membership.getLearnersList().contains(node);

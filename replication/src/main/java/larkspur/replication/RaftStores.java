@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.platform.Network;
 import larkspur.replication.v1.Envelope;
@@ -220,6 +221,14 @@ public final class RaftStores implements Stores {
     public void holdGates(boolean held) {
         host.gatesHeld = held;
         List.copyOf(replicas.values()).forEach(Replica::tryOpenGate);
+    }
+
+    @Override
+    public List<Integer> forgetfulPeers(IntPredicate remembers) {
+        return replicas.values().stream()
+                .flatMap(replica -> replica.gate().forgetfulPeers(remembers))
+                .distinct()
+                .toList();
     }
 
     @Override

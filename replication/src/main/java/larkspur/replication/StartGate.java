@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import larkspur.replication.v1.Answer;
@@ -385,18 +386,33 @@ final class StartGate {
         return peer(node).ticketHeld != NO_TICKET;
     }
 
+    /**
+     * See {@link Stores#forgetfulPeers}. A voter that answers without a replica has forgotten it, whatever is thought of its node.
+     * Until all have answered, this replica can't know that it never voted itself.
+     */
+    Stream<Integer> forgetfulPeers(IntPredicate remembers) {
+        List<Integer> voters =
+                memberships().flatMap(Memberships::possibleVoters).toList();
+        boolean mayHaveVoted = voters.contains(group.self());
+        return voters.stream()
+                .filter(node -> node != group.self() && !gone.contains(node))
+                .filter(node -> !canBeHeardBy(node) || (mayHaveVoted && !remembers.test(node)));
+    }
+
     private Set<Integer> required() {
-        Membership committed = group.roster().committed();
-        Set<Integer> required = new TreeSet<>(Memberships.members(committed));
-        required.addAll(Memberships.members(group.members()));
-        for (Peer peer : peers.values()) {
-            if (Memberships.isLater(peer.members, committed)) {
-                required.addAll(Memberships.members(peer.members));
-            }
-        }
+        Set<Integer> required = new TreeSet<>();
+        memberships().map(Memberships::members).forEach(required::addAll);
         required.remove(group.self());
         required.removeAll(gone);
         return required;
+    }
+
+    /** The latest that is known to be committed, and any later one that this replica or a peer holds. */
+    private Stream<Membership> memberships() {
+        Membership committed = group.roster().committed();
+        return Stream.concat(
+                Stream.of(committed, group.members()),
+                peers.values().stream().map(peer -> peer.members).filter(held -> Memberships.isLater(held, committed)));
     }
 
     private Position floor() {

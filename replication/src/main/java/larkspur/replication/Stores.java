@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
@@ -27,6 +28,14 @@ public interface Stores {
 
     /** While they are held, replicas that have just started answer their peers, but take no part. */
     void holdGates(boolean held);
+
+    /**
+     * For a node that has lost its disk: the peers with which it may have gone on in a group and left a third node behind, and
+     * that may have forgotten so too. It goes by what the start gates have heard, which may be later than any map.
+     *
+     * @param remembers whether a node is known to have its disk
+     */
+    List<Integer> forgetfulPeers(IntPredicate remembers);
 
     /** From now on the start gates' questions and answers carry the sender's stamp, and are heard only if the screen admits it. */
     void screenGates(Supplier<ByteString> stamp, Screen screen);

@@ -2,6 +2,7 @@ package larkspur.testkit;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
@@ -29,6 +30,11 @@ public abstract class TappedStores implements Stores {
     @Override
     public void holdGates(boolean held) {
         real.holdGates(held);
+    }
+
+    @Override
+    public List<Integer> forgetfulPeers(IntPredicate remembers) {
+        return real.forgetfulPeers(remembers);
     }
 
     @Override
