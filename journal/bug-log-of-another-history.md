@@ -19,7 +19,7 @@ refused as well, or a start before its mount would change the number and shut th
 **What the fix broke.** That tester also showed that a log which loses its end after an orderly stop loses its last number, and is refused where it used to be mended. A segment that was cut short now counts as damage at the end
 (`aLogThatIsCutShortAfterAnOrderlyStopIsMadeGoodByThePeers`). Last pages that read as zeros or noise [took a further fix](bug-log-loses-its-end-after-a-stop.md).
 
-**Not covered.** A log whose last segment is damaged or missing may have lost its number, so beside a folder that names one it passes. So does a copy that was taken while the node ran, if the node then crashed. Either counts as an old disk.
+**Not covered.** A log that is damaged after its last number, or lacks its last segment, may have lost its number, so beside a folder that names one it passes. So does a copy that was taken while the node ran, if the node then crashed. Either counts as an old disk.
 
 **Tests.** `DamagedCopiesTest.oneNodeDoesNotStartOnALogOfAnotherHistory`, `norFromAnOldLogAndOldStoresThatLayUnderTwoMounts`, `norOnAnOldLogThatLacksASegmentOrWasCopiedWhileItRan` and `aNodeIsNotRebuiltUnderItsBareMountPoints`, and `RealDiskTest.norCanALogThatTwoFoldersLeadTo`.
 

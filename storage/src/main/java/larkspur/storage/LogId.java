@@ -12,6 +12,8 @@ public final class LogId {
     /** That of a log which is new, or of an earlier release. */
     private static final long NONE = Integer.toUnsignedLong(GroupLog.NO_VOTE);
 
+    private static final String RECORD = "@id";
+
     private final List<NotedNumbers> places;
     /** In the log's own folder, and outside its frames: one number that stands for the last change. */
     private final NotedNumbers lastChange;
@@ -25,12 +27,12 @@ public final class LogId {
                 List.of(new NotedNumbers(disk, "log-id", ""), new NotedNumbers(disk, StoreFolder.STORES, "log-id-"));
         this.lastChange = new NotedNumbers(disk, Segment.FOLDER, "id-change-");
         this.log = log;
-        this.record = log.group("@id");
+        this.record = log.group(RECORD);
     }
 
-    /** A log whose end is damaged may have lost its number, and gets the benefit of the doubt. */
+    /** A log that is damaged after its last number may have lost a later one, and gets the benefit of the doubt. */
     public boolean namesAnotherLog() {
-        return !log.areVotesInDoubt()
+        return !log.mayLackLastRecordOf(RECORD)
                 && lostEnd().isEmpty()
                 && places.stream().map(NotedNumbers::list).anyMatch(ids -> !ids.isEmpty() && !ids.contains(logged()));
     }

@@ -82,12 +82,7 @@ public final class SharedLog implements AutoCloseable {
         return Optional.ofNullable(damage);
     }
 
-    /** Whether that damage may have taken a group's last vote. Each segment restates those. */
-    boolean areVotesInDoubt() {
-        return votesInDoubt;
-    }
-
-    /** Whether that damage may have taken this group's last record. */
+    /** Whether that damage may have taken this group's last record. Each segment restates its vote and its last position. */
     public boolean mayLackLastRecordOf(String group) {
         return votesInDoubt && !writtenSinceDamage.contains(group);
     }

@@ -359,6 +359,29 @@ class DamagedCopiesTest {
         assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("is not the one");
     }
 
+    /** Every start finds that damage again, but the log's number was written after it. */
+    @Test
+    void norOnAnOldLogThatWasDamagedBeforeItWasCopied() {
+        Office young = young(3);
+        SimulatedDisk disk = stop(young, 2);
+        disk.flipBit(oldest(disk, "log"), 100 * 512 + 20);
+        young.cluster.start(2);
+        young.awaitReady(2);
+        SimulatedDisk stale = stop(young, 2).backUp();
+        List.of("stores", "log-id").forEach(stale::delete);
+        young.cluster.start(2);
+        young.awaitReady(2);
+        young.run(3);
+        SimulatedDisk mounted = stop(young, 2).backUp();
+        disk.delete("log");
+        disk.overlay(stale);
+
+        assertThatThrownBy(() -> young.cluster.start(2)).hasMessageContaining("is not the one");
+        disk.restore(mounted);
+        young.cluster.start(2);
+        young.checkEveryReplica();
+    }
+
     @Test
     void aLogThatIsCutShortAfterAnOrderlyStopIsMadeGoodByThePeers() {
         loseTheLogsEndAfterAnOrderlyStop(true);
