@@ -175,9 +175,16 @@ final class LeaderStore implements Store {
         }
     }
 
-    /** While too much is in flight, or a log has no room, writes go on gathering in the open entry. */
+    /**
+     * While too much is in flight, or a log has no room, writes go on gathering in the open entry. So they do until a change of members
+     * has committed: a learner that alone has heard of its promotion would bring them back after a restore, though the voters went on without.
+     */
     private boolean canSeal() {
-        return wantsSeal && !held && room != Room.ROOM_LOG_WAITS && waiting.size() < Consensus.MOST_IN_FLIGHT;
+        return wantsSeal
+                && !held
+                && change == null
+                && room != Room.ROOM_LOG_WAITS
+                && waiting.size() < Consensus.MOST_IN_FLIGHT;
     }
 
     void seal() {
