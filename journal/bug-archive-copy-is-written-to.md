@@ -11,7 +11,7 @@ and so did 15 of 48 older ones, whose merged index had gone the same way.
 
 **Two nodes that shared one copy** were each other's witness, as a model tester of this fix saw by reading. On real processes 86 of 135 orders then read 503. A node that has the label and lacks the index now says so, and the batch then does not count. One that says nothing for 5 s is passed over. At first that
 went for one that had just reported a file missing too, and a tester lost orders by taking its archive away for 12 s. Such a report now stands until that node finds a file or leaves the shard, or the writer restarts.
-A copy that all answering nodes of a shard share is still taken for the archive: nothing tells it from one that has been moved. `norOneThatTwoNodesShare` shows both cases.
+A copy that all answering nodes of a shard share is still taken for the archive: nothing tells it from one that has been moved. `norOneThatTwoNodesShare` shows the two cases that are fixed, and `norOneThatAllNodesShare` is expected to fail.
 
 **Test.** `ArchiveTest.norDoesACopyOfTheArchiveThatHasItsLabel`.
 

@@ -32,6 +32,7 @@ import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
 class ArchiveTest {
@@ -312,6 +313,20 @@ class ArchiveTest {
             shop.world.vaults.end(2);
             astray.forEach(shop.world.vaults::end);
             awaitOrdersOnNodes(shop, 0);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells it from an archive that was moved", withExceptions = AssertionError.class)
+    void norOneThatAllNodesShare() {
+        withArchivedOrder((shop, _) -> {
+            shop.world.vaults.showOneCopy(shop.world.plan.founders());
+            Exchange placed = placeOrders(shop, 1).getFirst();
+            shop.idle(90);
+
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            assertThat(answer(shop, Clients.reading(placed.getOrders(0))).getHttpStatus())
+                    .isEqualTo(200);
         });
     }
 

@@ -3,6 +3,7 @@ package larkspur.testkit;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.storage.GroupLog;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
@@ -31,11 +32,15 @@ class UpgradedLogTest {
         return disk;
     }
 
-    /** Stops all nodes, and gives node 2 that part as it was some seconds before. Returns its true disk. */
     private SimulatedDisk stopWithAnOld(String part, double seconds) {
+        return stopWithOld(List.of(part), seconds);
+    }
+
+    /** Stops all nodes, and gives node 2 those parts as they were some seconds before. Returns its true disk. */
+    private SimulatedDisk stopWithOld(List<String> parts, double seconds) {
         office.run(10);
         SimulatedDisk hidden = asOfAnEarlierRelease(office.cluster.disk(2));
-        hidden.delete(part.equals("log") ? "stores" : "log");
+        Stream.of("log", "stores").filter(part -> !parts.contains(part)).forEach(hidden::delete);
         office.run(seconds);
         for (int node : office.nodes) {
             office.cluster.kill(node);
@@ -43,7 +48,7 @@ class UpgradedLogTest {
         }
         SimulatedDisk disk = office.cluster.disk(2);
         SimulatedDisk mounted = disk.backUp();
-        disk.delete(part);
+        parts.forEach(disk::delete);
         disk.overlay(hidden);
         return mounted;
     }
@@ -86,6 +91,13 @@ class UpgradedLogTest {
     @ExpectedToFail(value = "the folder is as if the node had stopped then", withExceptions = AssertionError.class)
     void soIsAnOldLogThatIsLaterThanEveryCheckpoint() {
         stopWithAnOld("log", 0.1);
+        assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("log");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the two meet, and nothing else names them", withExceptions = AssertionError.class)
+    void andAnOldLogBesideStoresThatAreAsOld() {
+        stopWithOld(List.of("log", "stores"), 30);
         assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("log");
     }
 }
