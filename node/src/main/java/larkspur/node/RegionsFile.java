@@ -19,7 +19,6 @@ import java.util.zip.CRC32C;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
 import larkspur.platform.StorageFailure;
-import larkspur.storage.FileDisk;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,8 +67,8 @@ record RegionsFile(Path dataDir) {
         }
     }
 
-    void write(Regions regions) {
-        FileDisk.replace(path(), withChecksum(regions.toByteArray()));
+    void write(Regions regions) throws IOException {
+        SmallFile.store(path(), withChecksum(regions.toByteArray()));
     }
 
     /** Writes in the background, in order. After a failure the file keeps an older call, which serves as well. */
@@ -81,7 +80,7 @@ record RegionsFile(Path dataDir) {
                 if (Files.exists(path())) {
                     write(regions);
                 }
-            } catch (StorageFailure e) {
+            } catch (IOException | StorageFailure e) {
                 LOG.warn("{}", e.getMessage());
             }
         });

@@ -36,9 +36,12 @@ record SmallFile(Path file, String unchecked) {
         return Optional.empty();
     }
 
-    /** Durable on return. A file that says this already is left alone. */
     void write(String line) throws IOException {
-        byte[] bytes = textOf(line).getBytes(UTF_8);
+        store(file, textOf(line).getBytes(UTF_8));
+    }
+
+    /** Durable on return. A file that holds these bytes already is left alone, so that a node can start on a full disk. */
+    static void store(Path file, byte[] bytes) throws IOException {
         if (bytesOf(file).filter(old -> Arrays.equals(old, bytes)).isEmpty()) {
             FileDisk.replace(file, bytes);
         }

@@ -98,6 +98,15 @@ class RegionMovesTest {
         assertThatThrownBy(() -> start("old/us old/eu", null)).hasMessageContaining("order");
     }
 
+    /** A folder in the place of the draft fails each write, as a full disk does. */
+    @Test
+    void aStartWithTheSameRegionsNeedsNoRoom() throws Exception {
+        Regions stored = start("a", null);
+        Files.createDirectory(folder.resolve("regions.new"));
+        assertThat(start("a", "a")).isEqualTo(stored);
+        assertThatThrownBy(() -> start("a2", null)).hasMessageContaining("Could not write");
+    }
+
     @Test
     void aDamagedFileIsWrittenAfreshFromTheOtherFounders() throws Exception {
         Regions stored = start("a", null);
