@@ -59,6 +59,9 @@ final class Keeper implements Store.Leader {
     private final Map<Integer, Heard> heard = new HashMap<>();
     private final Set<Integer> shortOfDisk = new HashSet<>();
     private final List<Runnable> verdicts = new ArrayList<>();
+    /** The requests to declare a node gone, which its next heartbeat refuses. */
+    private final Map<Integer, List<Consumer<String>>> awaitingSilence = new HashMap<>();
+
     private Map<GroupId, List<Integer>> goals = Map.of();
     private boolean planIsOld = true;
     private long review;
@@ -96,6 +99,8 @@ final class Keeper implements Store.Leader {
             return;
         }
         heard.put(node, new Heard(review, version));
+        awaitingSilence.getOrDefault(node, List.of()).forEach(answer -> refuseAsAlive(node, answer));
+        awaitingSilence.remove(node);
         planIsOld |= heartbeat.getShortOfDisk() ? shortOfDisk.add(node) : shortOfDisk.remove(node);
         Seat seat = atlas.seats().get(node);
         change(seat.toBuilder()
@@ -123,8 +128,13 @@ final class Keeper implements Store.Leader {
             case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
             // It would stop before any other node had heard of that.
             case Commands.Granted(Seat seat)
-            when seat.getNode() == self && seat.getState() == Seat.State.GONE ->
-                verdicts.add(() -> answer.accept(Directory.stillAnswers(self)));
+            when seat.getNode() == self && seat.getState() == Seat.State.GONE -> refuseAsAlive(self, answer);
+            // The node that asks may be the only one that can't reach it. It repeats the request until it is answered.
+            case Commands.Granted(Seat seat)
+            when seat.getState() == Seat.State.GONE && mayBeAlive(seat.getNode()) ->
+                awaitingSilence
+                        .computeIfAbsent(seat.getNode(), _ -> new ArrayList<>())
+                        .add(answer);
             case Commands.Granted(Seat seat) -> {
                 if (change(seat) && seat.getState() == Seat.State.ACTIVE) {
                     // It has until the usual time to make itself heard.
@@ -133,6 +143,10 @@ final class Keeper implements Store.Leader {
                 verdicts.add(() -> answer.accept(""));
             }
         }
+    }
+
+    private void refuseAsAlive(int node, Consumer<String> answer) {
+        verdicts.add(() -> answer.accept(Directory.stillAnswers(node)));
     }
 
     @Override
@@ -178,7 +192,7 @@ final class Keeper implements Store.Leader {
             goals = Planner.goals(atlas, shortOfDisk);
             List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
         }
-        new Mover(atlas, this::isPresent, shortOfDisk)
+        new Mover(atlas, this::isPresent, this::isOverdue, shortOfDisk)
                 .steps(goals, review - seatsChangedAt < QUIET_REVIEWS)
                 .forEach((group, target) -> aim(atlas.berth(group), target));
         if (!verdicts.isEmpty()) {
@@ -208,12 +222,10 @@ final class Keeper implements Store.Leader {
                 .toList();
         List<Seat> absent =
                 expected.stream().filter(seat -> !isPresent(seat.getNode())).toList();
-        long lostAfter = Math.max(
-                ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT, repairAfter.get().dividedBy(period()));
         // If most are silent, the fault is more likely in the network, and the rest could not take their load anyway.
         boolean believable = 2 * countActive(absent) <= countActive(expected);
         for (Seat seat : absent) {
-            if (believable && review - heardOf(seat.getNode()).review > lostAfter) {
+            if (believable && isOverdue(seat.getNode())) {
                 change(seat.toBuilder().setState(Seat.State.LOST).build());
             }
         }
@@ -240,7 +252,24 @@ final class Keeper implements Store.Leader {
     }
 
     private boolean isPresent(int node) {
-        return heard.containsKey(node) && review - heardOf(node).review < ABSENT_REVIEWS;
+        return heard.containsKey(node) && silentReviews(node) < ABSENT_REVIEWS;
+    }
+
+    /** Also true early in a term, before a node has found this leader. */
+    private boolean mayBeAlive(int node) {
+        return atlas.stateOf(node) != Seat.State.GONE && silentReviews(node) < ABSENT_REVIEWS;
+    }
+
+    /** Whether it has been silent for so long that its replicas are to be rebuilt. */
+    private boolean isOverdue(int node) {
+        return silentReviews(node)
+                > Math.max(
+                        ABSENT_REVIEWS + REVIEWS_PER_HEARTBEAT,
+                        repairAfter.get().dividedBy(period()));
+    }
+
+    private long silentReviews(int node) {
+        return review - heardOf(node).review;
     }
 
     private Heard heardOf(int node) {

@@ -20,15 +20,20 @@ final class Mover {
 
     private final Atlas atlas;
     private final Predicate<Integer> present;
+    private final Predicate<Integer> overdue;
     private final Set<Integer> shortOfDisk;
     private final Map<Integer, Integer> sending = new HashMap<>();
     private final Map<Integer, Integer> receiving = new HashMap<>();
     private final Set<Integer> newLeaders = new HashSet<>();
 
-    /** @param present the node has been heard from lately */
-    Mover(Atlas atlas, Predicate<Integer> present, Set<Integer> shortOfDisk) {
+    /**
+     * @param present the node has been heard from lately
+     * @param overdue it has been silent for as long as makes an active node lost
+     */
+    Mover(Atlas atlas, Predicate<Integer> present, Predicate<Integer> overdue, Set<Integer> shortOfDisk) {
         this.atlas = atlas;
         this.present = present;
+        this.overdue = overdue;
         this.shortOfDisk = shortOfDisk;
     }
 
@@ -72,8 +77,12 @@ final class Mover {
                                         && !berth.getRecorded().getVotersList().contains(node)));
     }
 
+    /** A draining node is never called lost, or it would be active again once it is heard. */
     private boolean isDead(int node) {
-        return atlas.stateOf(node) == Seat.State.LOST || atlas.stateOf(node) == Seat.State.GONE;
+        Seat.State state = atlas.stateOf(node);
+        return state == Seat.State.LOST
+                || state == Seat.State.GONE
+                || (state == Seat.State.DRAINING && overdue.test(node));
     }
 
     /** Replaces one node: a dead or silent one first and the leader last, and by one of its own zone if it can. */

@@ -149,6 +149,29 @@ class MishapsTest {
         town.awaitSettledOn(left);
     }
 
+    /** For a moment it still counts as present, so moves begin that keep it, and their learners wait for it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void andThoughOneDiesInMidMove(int dead) {
+        Town town = new Town(1, 3, 24);
+        List.of(3, 4, 5).forEach(node -> town.join(0, node));
+        List.of(0, 1, 2).forEach(node -> DirectoryTest.drain(town, 0, node));
+        town.simulation.runUntil(() -> town.cluster.stores(3).status().size() > 3, Duration.ofMinutes(1));
+        town.cluster.kill(dead);
+        town.awaitSettledOn(3, 4, 5);
+    }
+
+    @Test
+    void aNodeThatTheDirectoryStillHearsIsNotDeclaredGone() {
+        Town town = new Town(1, 3);
+        town.awaitSettledOn(0, 1, 2);
+        int leader = town.atlas(0).berth(Directory.GROUP).getTarget(0);
+        int alive = (leader + 1) % 3;
+
+        assertThat(town.submit((leader + 2) % 3, Command.newBuilder().setDeclareGone(alive)))
+                .isEqualTo(new Directory.Refused(Directory.stillAnswers(alive)));
+    }
+
     @Test
     void aVoterIsNotDeclaredGoneWhileAnotherMayHaveBeenRemoved() {
         Atlas atlas = atlasOf(4);
