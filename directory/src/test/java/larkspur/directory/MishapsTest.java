@@ -3,6 +3,7 @@ package larkspur.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -159,6 +160,32 @@ class MishapsTest {
         town.simulation.runUntil(() -> town.cluster.stores(3).status().size() > 3, Duration.ofMinutes(1));
         town.cluster.kill(dead);
         town.awaitSettledOn(3, 4, 5);
+    }
+
+    /** Node 3 has heard of node 2's epochs from before it left. No member that it meets on its return has. */
+    @Test
+    void aFormerMemberDoesNotUnseatANodeThatCameBackOnANewDisk() {
+        Town town = new Town(1, 3);
+        town.cluster.kill(2);
+        town.cluster.start(2);
+        List<Integer> hosts = new ArrayList<>(List.of(2, 0, 1));
+        for (int node = 3; node <= 5; node++) {
+            town.join(0, node);
+            DirectoryTest.drain(town, node, hosts.removeFirst());
+            hosts.add(node);
+            town.awaitSettledOn(hosts.toArray(Integer[]::new));
+        }
+        town.destroy(2);
+        town.cluster.start(2);
+        town.run(10);
+        town.cluster.kill(3);
+        town.submit(4, Command.newBuilder().setResume(2));
+        town.awaitSettledOn(2, 4, 5);
+
+        town.cluster.kill(5);
+        town.run(3);
+        town.cluster.start(3);
+        town.awaitSettledOn(2, 3, 4);
     }
 
     @Test

@@ -15,6 +15,11 @@ final class Epochs {
     /** Earlier than any epoch. A node of the first release sends this, as it takes none. */
     static final long NONE = 0;
 
+    /** More starts than a replica usually sees under one plan. */
+    private static final int COUNTS_PER_PLAN = 256;
+    /** Leaves room for the starts that follow. */
+    private static final long LAST_COUNT_TO_LEAP_TO = 1 << 30;
+
     private final SharedLog log;
     private final Group group;
 
@@ -41,9 +46,14 @@ final class Epochs {
         return true;
     }
 
-    /** Takes an epoch for this node that is later than all that it is known to have had. */
+    /**
+     * Takes an epoch for this node that is later than all that it is known to have had. It also leaps with the group's plan. A node
+     * that enters a group again on a new disk may meet no member that knew it, and a former one would later send it back to its gate.
+     */
     long takeNext(RandomGenerator random) {
-        long next = epoch(countOf(latest(group.self())) + 1, random.nextInt());
+        int byPlan = (int) Math.min(
+                LAST_COUNT_TO_LEAP_TO, COUNTS_PER_PLAN * group.assignment().plan());
+        long next = epoch(Math.max(byPlan, countOf(latest(group.self())) + 1), random.nextInt());
         raise(group.self(), next);
         return next;
     }
