@@ -111,7 +111,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
             return answer;
         }
         return SettingsOrder.isLater(answer, stored)
-                        || (answer.getConfirmed() && !SettingsOrder.isLater(stored, answer))
+                        || (answer.getConfirmed() && SettingsOrder.mayBeLater(answer, stored))
                 ? SettingsOrder.succeed(stored, answer)
                 : SettingsOrder.withSettingsOf(SettingsOrder.succeed(answer, stored), answer);
     }
@@ -189,8 +189,8 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
         Collections.shuffle(shuffled);
         List<Callable<Welcome>> questions = shuffled.stream()
                 .limit(MOST_ASKED_AT_ONCE)
-                .<Callable<Welcome>>map(member -> () -> open(ask(trust.blockingClient(), member, application)
-                                .body())
+                .<Callable<Welcome>>map(member -> () -> open(
+                                ask(trust.blockingClient(), member, application).body(), secret)
                         .filter(wanted)
                         .orElseThrow())
                 .toList();
@@ -207,10 +207,17 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
     }
 
     private Optional<Welcome> stored() throws IOException {
-        Optional<byte[]> sealed = SmallFile.bytesOf(dataDir.resolve(FILE));
-        Optional<Welcome> stored = sealed.isPresent() ? open(sealed.get()) : Optional.empty();
-        return stored.map(welcome ->
-                welcome.toBuilder().setConfirmed(false).setFirstHand(false).build());
+        return read(dataDir.resolve(FILE), secret)
+                .map(welcome -> welcome.toBuilder()
+                        .setConfirmed(false)
+                        .setFirstHand(false)
+                        .build());
+    }
+
+    /** Empty if the file is missing, damaged or of another secret. */
+    static Optional<Welcome> read(Path file, String secret) throws IOException {
+        Optional<byte[]> sealed = SmallFile.bytesOf(file);
+        return sealed.isPresent() ? open(sealed.get(), secret) : Optional.empty();
     }
 
     private Welcome apply(Trust trust, Application.Builder application, Optional<Welcome> stored)
@@ -225,7 +232,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                     trouble = member + TlsTrouble.of(e).map(": "::concat).orElse(" did not answer (" + e + ")");
                     continue;
                 }
-                Optional<Welcome> welcome = open(response.body());
+                Optional<Welcome> welcome = open(response.body(), secret);
                 if (welcome.isPresent()) {
                     // A confirmed one gets this node refused if it is of another cluster.
                     if (welcome.get().getConfirmed() || isOfCluster(welcome.get())) {
@@ -280,7 +287,7 @@ record Applicant(List<URI> members, Profile profile, Path dataDir, String secret
                 HttpResponse.BodyHandlers.ofByteArray());
     }
 
-    private Optional<Welcome> open(byte[] sealed) throws IOException {
+    private static Optional<Welcome> open(byte[] sealed, String secret) throws IOException {
         Optional<byte[]> plain = Seal.ofWelcomes(secret).open(sealed);
         return plain.isEmpty() ? Optional.empty() : Optional.of(Welcome.parseFrom(plain.get()));
     }

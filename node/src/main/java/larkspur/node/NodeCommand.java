@@ -116,7 +116,9 @@ public final class NodeCommand implements Callable<Integer> {
                     quickColdStart && !clusterWorks ? Duration.ZERO : warmUp,
                     !quickColdStart,
                     clusterWorks);
-            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun, clusterWorks);
+            List<Integer> revokedKeys = new RevokedKeys(dataDir, clusterSecret).note(settings.cluster(), running);
+            NodeProcess.run(
+                    settings, security, Optional.empty(), revokedKeys, archive, feed, room, begun, clusterWorks);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -138,6 +140,7 @@ public final class NodeCommand implements Callable<Integer> {
                     settings,
                     security,
                     Optional.of(new Admission(applicant, welcome, security.members())),
+                    List.of(),
                     archive,
                     feed,
                     room,

@@ -83,12 +83,14 @@ final class NodeProcess {
      * Returns only by throwing. On SIGTERM it hands its leaderships on and answers the requests that it has; it has nothing to save.
      *
      * @param admission empty for a founder
+     * @param revokedKeys a founder's notes of {@link RevokedKeys}
      * @param clusterWorks whether another node has shown that. Callers are then better off there until this one has reached its peers
      */
     static void run(
             NodeSettings settings,
             Security security,
             Optional<Admission> admission,
+            List<Integer> revokedKeys,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -115,7 +117,8 @@ final class NodeProcess {
         boolean listensLater = warmUp.isPending() || clusterWorks;
         Consumer<Running> listen = started -> listen(settings, security, loop, started);
         Running running = loop.call(() -> {
-            Running started = start(settings, security, admission, archive, feed, room, loop, pace, network, regions);
+            Running started = start(
+                    settings, security, admission, revokedKeys, archive, feed, room, loop, pace, network, regions);
             setWarmingUp(started, listensLater);
             if (!listensLater) {
                 listen.accept(started);
@@ -210,6 +213,7 @@ final class NodeProcess {
             NodeSettings settings,
             Security security,
             Optional<Admission> admission,
+            List<Integer> revokedKeys,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -279,7 +283,14 @@ final class NodeProcess {
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
         Reception reception = new Reception(
-                settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
+                settings,
+                admission.isEmpty(),
+                regions.regions(),
+                revokedKeys,
+                list,
+                node.directory(),
+                pace,
+                new Pages(api));
         admission.map(Admission::welcome).ifPresent(reception::handOn);
         Running running = new Running(
                 node, folder.disk(), api, providers, reception, new AtomicReference<>(), new AtomicBoolean());

@@ -3,6 +3,7 @@ package larkspur.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import larkspur.directory.ClusterId;
@@ -35,6 +36,7 @@ record Reception(
             NodeSettings settings,
             boolean firstHand,
             Regions regions,
+            List<Integer> revokedKeys,
             ListConfirmation list,
             Directory directory,
             Pace pace,
@@ -45,6 +47,7 @@ record Reception(
                 new AtomicReference<>(Welcome.newBuilder()
                         .setSettings(JsonMapper.shared().writeValueAsString(settings.cluster()))
                         .setRegions(regions)
+                        .addAllReplaced(revokedKeys)
                         .build()),
                 list,
                 directory,

@@ -11,13 +11,23 @@ import tools.jackson.databind.json.JsonMapper;
  * Tells which of two welcomes has the later settings, since a node on an old disk remembers keys that have been revoked. A founder's
  * own answer is always the latest. Of two others, the one that a founder gave out later is, unless a node has seen a founder's clock go
  * back between them. It notes no other change, since one may be taken back, and nodes on new disks would not know that.
+ * Whatever the clocks say, settings with a {@linkplain RevokedKeys revoked key} are not the later ones.
  */
 final class SettingsOrder {
-    private static final int MOST_REPLACED = 64;
+    static final int MOST_REPLACED = 64;
 
     private SettingsOrder() {}
 
     static boolean isLater(Welcome one, Welcome other) {
+        return seemsLater(one, other) && !RevokedKeys.wouldReturn(one, other);
+    }
+
+    /** Also true if nothing orders the two. */
+    static boolean mayBeLater(Welcome offered, Welcome held) {
+        return !seemsLater(held, offered) && !RevokedKeys.wouldReturn(offered, held);
+    }
+
+    private static boolean seemsLater(Welcome one, Welcome other) {
         if (one.getFirstHand() || other.getFirstHand()) {
             return !other.getFirstHand();
         }
@@ -37,8 +47,8 @@ final class SettingsOrder {
         boolean clockWentBack = source.getIssuedMillis() <= former.getIssuedMillis();
         List<Integer> replaced = Stream.of(
                         (!same && clockWentBack) ? List.of(checksumOf(former)) : List.<Integer>of(),
-                        former.getReplacedList(),
-                        source.getReplacedList())
+                        source.getReplacedList(),
+                        former.getReplacedList())
                 .flatMap(List::stream)
                 .distinct()
                 .limit(MOST_REPLACED)

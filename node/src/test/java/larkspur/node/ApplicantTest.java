@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.api.Keys;
@@ -42,6 +43,9 @@ class ApplicantTest {
 
     @TempDir
     Path folder;
+
+    @TempDir
+    Path foundersFolder;
 
     @AfterEach
     void stopServers() {
@@ -178,14 +182,66 @@ class ApplicantTest {
         assertThat(SettingsOrder.isLater(own, oldDisk)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(value = "the time is all that orders the two", withExceptions = AssertionError.class)
-    void anOldDiskLosesToANodeThatJoinedAfterTheFoundersClockWentBack() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldDiskLosesToANodeThatJoinedAfterTheFoundersClockWentBack(boolean oldDiskIsConfirmed) throws Exception {
         HttpServer founder = server();
-        Welcome oldDisk = welcome(founder, OLD_LIMIT).setIssuedMillis(9).build();
-        Welcome joinedSince = welcome(founder, NEW_LIMIT).setIssuedMillis(2).build();
+        HttpServer member = server();
+        answer(member, 0, start(founder, "old").setIssuedMillis(9).setConfirmed(oldDiskIsConfirmed));
+        start(founder, "old", "new");
+        start(founder, "new");
+        Welcome joinedSince = start(founder, "new").setIssuedMillis(2).build();
+        Applicant applicant = applicant(member);
+        applicant.remember(joinedSince);
 
-        assertThat(SettingsOrder.isLater(oldDisk, joinedSince)).isFalse();
+        assertThat(applicant.withLaterSettings(joinedSince, List.of(), Trust.SYSTEM))
+                .isEmpty();
+        assertThat(applicant.enter(Trust.SYSTEM, Duration.ZERO).getSettings()).isEqualTo(joinedSince.getSettings());
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks the same as a key that was put back", withExceptions = AssertionError.class)
+    void andTakesThatNodesKeys() throws Exception {
+        HttpServer founder = server();
+        Welcome oldDisk = start(founder, "old").setIssuedMillis(9).build();
+        Welcome joinedSince = start(founder, "new").setIssuedMillis(2).build();
+
+        assertThat(SettingsOrder.isLater(joinedSince, oldDisk)).isTrue();
+    }
+
+    @Test
+    void aKeyThatAFounderHasPutBackIsTaken() throws Exception {
+        HttpServer founder = server();
+        start(founder, "old", "new");
+        Welcome without = start(founder, "new").setIssuedMillis(1).build();
+        Welcome putBack = start(founder, "old", "new").setIssuedMillis(2).build();
+
+        assertThat(SettingsOrder.isLater(putBack, without)).isTrue();
+    }
+
+    @Test
+    void aKeyThatOneFounderHadByMistakeDoesNotSpread() throws Exception {
+        HttpServer founder = server();
+        Welcome anotherFounders = start(founder, "right").setIssuedMillis(2).build();
+        Welcome mistaken = start(founder, "mistyped").setIssuedMillis(1).build();
+
+        assertThat(SettingsOrder.mayBeLater(mistaken, anotherFounders)).isFalse();
+        assertThat(SettingsOrder.isLater(
+                        anotherFounders.toBuilder().setFirstHand(true).build(), mistaken))
+                .isTrue();
+    }
+
+    @Test
+    void aFounderOnANewDiskLearnsOfRevokedKeysFromAnother(@TempDir Path newDisk) throws Exception {
+        HttpServer founder = server();
+        start(founder, "old");
+        Welcome running = start(founder, "new").setFirstHand(true).build();
+        RevokedKeys revoked = new RevokedKeys(newDisk, SECRET);
+        revoked.note(Applicant.settingsOf(running), Optional.of(running));
+
+        assertThat(revoked.note(Applicant.settingsOf(running), Optional.empty()))
+                .hasSize(1)
+                .isEqualTo(running.getReplacedList());
     }
 
     @Test
@@ -251,6 +307,14 @@ class ApplicantTest {
                 .build();
     }
 
+    /** What a founder gives out once it has started with these storefront keys. */
+    private Welcome.Builder start(HttpServer founder, String... storefrontKeys) throws IOException {
+        Welcome.Builder welcome =
+                welcome(founder, OLD_LIMIT, new Keys(List.of(storefrontKeys), List.of("operator"), List.of()));
+        return welcome.addAllReplaced(
+                new RevokedKeys(foundersFolder, SECRET).note(Applicant.settingsOf(welcome.build()), Optional.empty()));
+    }
+
     private static long limitOf(Welcome welcome) {
         return Applicant.settingsOf(welcome).backlogLimit();
     }
@@ -295,6 +359,10 @@ class ApplicantTest {
     }
 
     private static Welcome.Builder welcome(HttpServer founder, long backlogLimit) {
+        return welcome(founder, backlogLimit, Keys.of("storefront", "operator"));
+    }
+
+    private static Welcome.Builder welcome(HttpServer founder, long backlogLimit, Keys keys) {
         List<URI> provider = List.of(URI.create("http://provider.invalid:8080"));
         Duration minute = Duration.ofMinutes(1);
         ClusterSettings settings = new ClusterSettings(
@@ -304,7 +372,7 @@ class ApplicantTest {
                 Map.of(),
                 provider,
                 provider,
-                Keys.of("storefront", "operator"),
+                keys,
                 backlogLimit,
                 minute,
                 minute,

@@ -89,6 +89,7 @@ class ReceptionTest {
                 settings,
                 true,
                 Regions.getDefaultInstance(),
+                List.of(),
                 new ListConfirmation(process.loop(), process.network(), 0, 3, true),
                 new Directory(settings.cluster().founding(), self, cluster.stores(0)),
                 new Pace(),
