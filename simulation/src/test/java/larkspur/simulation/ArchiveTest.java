@@ -26,7 +26,6 @@ import larkspur.intake.v1.Request;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.ListPage;
 import larkspur.load.v1.SeenOrder;
-import larkspur.node.Node;
 import larkspur.platform.Buckets;
 import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
@@ -217,25 +216,72 @@ class ArchiveTest {
     void aNodeThatLeavesAnswersAWaitOnAnArchivedOrder() {
         withArchivedOrder((shop, old) -> {
             SeenOrder order = shop.read(old.getOrders(0));
-            ReadOrder.Builder read = ReadOrder.newBuilder().setAfterVersion(order.getVersion());
-            read.getOrderBuilder().setCustomer(REGULAR).setId(order.getId());
-            List<Cluster.Outcome> answers = new ArrayList<>();
-            Node node = shop.world.fleet.node(0);
-            node.cluster()
-                    .ask(
-                            Buckets.shardOf(Buckets.of(REGULAR), shop.world.plan.shards()),
-                            Request.newBuilder().setRead(read).build(),
-                            Duration.ofSeconds(60),
-                            answers::add);
+            List<Cluster.Outcome> answers = awaitChange(shop, 0, order);
             shop.idle(5);
             assertThat(answers).isEmpty();
 
-            node.leave(() -> {});
+            shop.world.fleet.node(0).leave(() -> {});
             shop.idle(5);
             assertThat(answers).singleElement().asString().contains(order.getId());
             shop.world.fleet.restartAll();
             shop.awaitNodes();
         });
+    }
+
+    @Test
+    void aWaitOnAnArchivedOrderThatStaysAsItIsLastsItsTime() {
+        withArchivedOrder((shop, old) -> {
+            SeenOrder order = shop.read(old.getOrders(0));
+            List<Cluster.Outcome> answers = awaitChange(shop, 0, order);
+            placeOrders(shop, 3);
+            shop.idle(20);
+            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+            shop.idle(35);
+            assertThat(answers).isEmpty();
+
+            shop.idle(6);
+            assertThat(answers).singleElement().asString().contains(order.getId());
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+        });
+    }
+
+    /** A settled order never changes. One whose void was refused and dismissed is archived without being settled. */
+    @Test
+    void aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt() {
+        Run run = Run.of(1, Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 12_000), Plant.NONE, world -> {
+            Shop shop = new Shop(world);
+            shop.awaitNodes();
+            archiveAfter(shop, Optional.of(AGE));
+            shop.fail("refuse release", "refuse void");
+            List<Exchange> placed = placeUndeliverable(shop, 20);
+            shop.idle(3);
+            shop.world.providers.setLosingKeys(Provider.PAYMENT, true);
+            shop.fail("refuse release");
+            shop.idle(60);
+            shop.world.providers.setLosingKeys(Provider.PAYMENT, false);
+            placed.forEach(order -> shop.intervene("dismiss", order.getOrders(0)));
+            awaitOrdersOnNodes(shop, 0);
+            List<SeenOrder> before = shop.read(placed);
+            refuseReleasesWhileTheArchiveIsDown(shop);
+
+            List<List<Cluster.Outcome>> waits = IntStream.range(0, before.size())
+                    .mapToObj(order -> awaitChange(shop, order % 3, before.get(order)))
+                    .toList();
+            shop.idle(20);
+
+            List<SeenOrder> after = shop.read(placed);
+            assertThat(after).isNotEqualTo(before);
+            for (int order = 0; order < before.size(); order++) {
+                long version = after.get(order).getVersion();
+                assertThat(waits.get(order))
+                        .map(answer ->
+                                ((Cluster.Answered) answer).reply().getOrder().getVersion())
+                        .isEqualTo(version > before.get(order).getVersion() ? List.of(version) : List.of());
+            }
+        });
+
+        // The judge doesn't know that an operator has seen to the holds.
+        assertThat(run.failures()).allMatch(failure -> failure.startsWith("P16"));
     }
 
     @Test
@@ -366,21 +412,10 @@ class ArchiveTest {
         Shop.run(shop -> {
             archiveAfter(shop, Optional.of(AGE));
             shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse','operation':'release'}]");
-            for (int orders = 0; orders < 10; orders++) {
-                Exchange.Builder order = shop.world.shoppers.newOrder(REGULAR);
-                order.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setPostalCode("00000");
-                shop.ask(order);
-            }
+            placeUndeliverable(shop, 10);
             awaitOrdersOnNodes(shop, 0);
 
-            shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
-            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
-            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
-            shop.world.simulation.runUntil(
-                    () -> shop.world.fleet.leaders().rows().containsKey(LATE_EVENTS), Duration.ofMinutes(3));
-            shop.idle(1);
-            shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
-            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            refuseReleasesWhileTheArchiveIsDown(shop);
 
             shop.idle(20);
             assertThat(ordersOnNodes(shop)).isPositive().isEqualTo(shop.backlog("dead_letters"));
@@ -444,6 +479,45 @@ class ArchiveTest {
             awaitOrdersOnNodes(shop, 0);
             script.play(shop, old);
         });
+    }
+
+    private static List<Exchange> placeUndeliverable(Shop shop, int count) {
+        List<Exchange> placed = new ArrayList<>();
+        while (placed.size() < count) {
+            Exchange.Builder order = shop.world.shoppers.newOrder(REGULAR);
+            order.getPlaceBuilder().getContentsBuilder().getShipToBuilder().setPostalCode("00000");
+            placed.add(shop.ask(order));
+        }
+        return placed;
+    }
+
+    /** The archive is back on return, and the news still waits for its orders. */
+    private static void refuseReleasesWhileTheArchiveIsDown(Shop shop) {
+        shop.world.plan.founders().forEach(node -> shop.world.vaults.begin(node, Vaults.Trouble.DOWN));
+        shop.world.providers.setLosingKeys(Provider.WAREHOUSE, true);
+        shop.world.providers.put(Provider.WAREHOUSE, "faults", "[]");
+        shop.world.simulation.runUntil(
+                () -> shop.world.fleet.leaders().rows().containsKey(LATE_EVENTS), Duration.ofMinutes(3));
+        shop.idle(1);
+        shop.world.providers.setLosingKeys(Provider.WAREHOUSE, false);
+        shop.world.plan.founders().forEach(shop.world.vaults::end);
+    }
+
+    /** Begins a wait of a minute, whose answer will be added to the list. */
+    private static List<Cluster.Outcome> awaitChange(Shop shop, int node, SeenOrder order) {
+        ReadOrder.Builder read = ReadOrder.newBuilder().setAfterVersion(order.getVersion());
+        read.getOrderBuilder().setCustomer(REGULAR).setId(order.getId());
+        List<Cluster.Outcome> answers = new ArrayList<>();
+        shop.world
+                .fleet
+                .node(node)
+                .cluster()
+                .ask(
+                        Buckets.shardOf(Buckets.of(REGULAR), shop.world.plan.shards()),
+                        Request.newBuilder().setRead(read).build(),
+                        Duration.ofSeconds(60),
+                        answers::add);
+        return answers;
     }
 
     private static void assertUnavailable(Shop shop, Exchange placed) {
