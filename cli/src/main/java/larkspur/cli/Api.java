@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
@@ -16,8 +17,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import javax.net.ssl.SSLHandshakeException;
 import larkspur.transport.TlsTrouble;
 import larkspur.transport.Trust;
 import tools.jackson.core.JacksonException;
@@ -30,6 +34,8 @@ final class Api {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
     /** Longer than an election, during which a shard answers 503. */
     private static final Duration PATIENCE = Duration.ofSeconds(15);
+    /** A node's own, and a proxy's that has lost its node. */
+    private static final Set<Integer> UNDECIDED = Set.of(502, 503, 504);
 
     private final List<URI> nodes;
     private final String key;
@@ -42,17 +48,31 @@ final class Api {
     }
 
     JsonNode get(String path) throws InterruptedException {
-        return result(call("GET", path, ""));
+        return result(call("GET", path, "", () -> {}));
     }
 
     /** Empty on a 404. */
     Optional<JsonNode> find(String path) throws InterruptedException {
-        var answer = call("GET", path, "");
+        var answer = call("GET", path, "", () -> {});
         return answer.statusCode() == 404 ? Optional.empty() : Optional.of(result(answer));
     }
 
     JsonNode post(String path, String body) throws InterruptedException {
-        return result(call("POST", path, body));
+        return post(path, body, "The request may have been carried out all the same");
+    }
+
+    /** @param doubt is added to a failure if a try may have reached a node, and that node's answer was lost */
+    JsonNode post(String path, String body, String doubt) throws InterruptedException {
+        var answerLost = new AtomicBoolean();
+        try {
+            return result(call("POST", path, body, () -> answerLost.set(true)));
+        } catch (Failure e) {
+            throw answerLost.get() ? new Failure(e.getMessage() + ". " + doubt) : e;
+        }
+    }
+
+    JsonNode dryRun(String path, String body) throws InterruptedException {
+        return result(call("POST", path + "?dry_run=true", body, () -> {}));
     }
 
     /** Text as one segment of a path, or one value in a query. */
@@ -61,7 +81,8 @@ final class Api {
     }
 
     /** Repeats the request while its outcome is undecided. One key covers the repeats, so they start one job. */
-    private HttpResponse<String> call(String method, String path, String body) throws InterruptedException {
+    private HttpResponse<String> call(String method, String path, String body, Runnable answerLost)
+            throws InterruptedException {
         String idempotencyKey = UUID.randomUUID().toString();
         var deadline = new Deadline(PATIENCE);
         while (true) {
@@ -73,7 +94,10 @@ final class Api {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey);
                     var answer = trust.blockingClient().send(authorized(request), BodyHandlers.ofString());
-                    if (answer.statusCode() != 503) {
+                    if (answer.statusCode() >= 500 && !isProblem(json(answer))) {
+                        answerLost.run();
+                    }
+                    if (!UNDECIDED.contains(answer.statusCode())) {
                         return answer;
                     }
                     anyAnswered = true;
@@ -83,6 +107,9 @@ final class Api {
                                     .map(job -> ". See " + job)
                                     .orElse("");
                 } catch (IOException e) {
+                    if (mayHaveBeenSent(e)) {
+                        answerLost.run();
+                    }
                     trouble = anyAnswered ? trouble : "no node answers; the last tried, " + node + ", " + why(e);
                 }
             }
@@ -155,13 +182,23 @@ final class Api {
 
     private static String problem(HttpResponse<String> answer) {
         JsonNode problem = json(answer);
-        return problem.has("code") && problem.has("detail")
+        return isProblem(problem)
                 ? "%s (%d %s)"
                         .formatted(
                                 problem.path("detail").asString(),
                                 answer.statusCode(),
                                 problem.path("code").asString())
                 : "%s answered %d, and not as Larkspur does".formatted(answer.uri(), answer.statusCode());
+    }
+
+    private static boolean isProblem(JsonNode json) {
+        return json.has("code") && json.has("detail");
+    }
+
+    private static boolean mayHaveBeenSent(IOException e) {
+        return !(e instanceof ConnectException
+                || e instanceof HttpConnectTimeoutException
+                || e instanceof SSLHandshakeException);
     }
 
     private static JsonNode json(HttpResponse<String> answer) {

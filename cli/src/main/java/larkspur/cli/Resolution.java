@@ -99,7 +99,7 @@ abstract sealed class Resolution implements Callable<Integer> {
         Api api = operator.api();
         PrintWriter aside = operator.aside();
         ObjectNode body = Json.MAPPER.valueToTree(filter.fields());
-        JsonNode preview = api.post(jobs + "?dry_run=true", body.toString());
+        JsonNode preview = api.dryRun(jobs, body.toString());
         long matched = preview.path("matched").asLong();
         if (dryRun || matched == 0) {
             operator.print(preview, out -> DeadLettersCommand.printCauses(preview, filter, out));
@@ -111,8 +111,10 @@ abstract sealed class Resolution implements Callable<Integer> {
         }
 
         // More may have been parked while the operator thought about it, and the preview's token leaves those out.
-        var job = new Job(
-                api.post(jobs, body.set("preview", preview.path("preview")).toString()));
+        var job = new Job(api.post(
+                jobs,
+                body.set("preview", preview.path("preview")).toString(),
+                "The job may be running all the same: see `larkspur dead-letters jobs`"));
         aside.printf("The job goes on even if you leave. To stop it: larkspur dead-letters stop %s%n", job.id());
         Duration asking = Duration.ZERO;
         while (job.isRunning()) {
