@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CallerPresenceTest {
     @AutoClose
@@ -29,10 +30,40 @@ class CallerPresenceTest {
         }
     }
 
-    /** An unread answer shuts the caller's window, so that nothing more is acknowledged, as on a cut link. */
     @Test
     @EnabledOnOs(OS.LINUX)
     void aCallerThatAcknowledgesNothingIsNotTakenToBeThere() throws IOException {
+        assertThat(takesASilentCallerToBeThere(rig)).isFalse();
+    }
+
+    /** The system's name is read once, so this needs a JVM of its own. */
+    @Test
+    @ExpectedToFail(value = "only Linux is asked what was acknowledged", withExceptions = AssertionError.class)
+    void norOnAnotherSystem() throws Exception {
+        String java = ProcessHandle.current().info().command().orElseThrow();
+        var command = new ProcessBuilder(java, "-Dos.name=FreeBSD", OnAnotherSystem.class.getName());
+        command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        Process process = command.redirectErrorStream(true).start();
+        String output = new String(process.getInputStream().readAllBytes(), ISO_8859_1);
+        if (process.waitFor() != 0) {
+            throw new IOException(output);
+        }
+
+        assertThat(output).contains("Taken to be there: false");
+    }
+
+    static final class OnAnotherSystem {
+        private OnAnotherSystem() {}
+
+        public static void main(String[] arguments) throws IOException {
+            try (Rig rig = new Rig()) {
+                System.out.println("Taken to be there: " + takesASilentCallerToBeThere(rig));
+            }
+        }
+    }
+
+    /** An unread answer shuts the caller's window, so that nothing more is acknowledged, as on a cut link. */
+    private static boolean takesASilentCallerToBeThere(Rig rig) throws IOException {
         int unreadBytes = 12 << 10;
         CompletableFuture<Boolean> tooSoon = new CompletableFuture<>();
         HttpServer server = rig.serve(exchange -> {
@@ -52,9 +83,10 @@ class CallerPresenceTest {
             socket.connect(server.address());
             write(socket, "GET /large HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\nconnection: close\r\n\r\n");
 
-            assertThat(tooSoon.join()).isFalse();
+            boolean taken = tooSoon.join();
             assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
                     .endsWith("POST /b");
+            return taken;
         }
     }
 
