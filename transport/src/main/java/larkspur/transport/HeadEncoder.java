@@ -25,6 +25,8 @@ final class HeadEncoder {
     /** Holds an ordinary head. */
     private static final int USUAL_BYTES = 256;
 
+    private static final long NO_NEW_SIZE = Long.MAX_VALUE;
+
     private static final byte[][] VARYING_NAMES =
             Headers.VARYING.stream().map(HeadEncoder::encodeName).toArray(byte[][]::new);
 
@@ -34,10 +36,17 @@ final class HeadEncoder {
     private final @Nullable Reference[] references = new Reference[REFERENCE_SLOTS];
     private byte[] bytes = new byte[USUAL_BYTES];
     private int size;
+    /** Of the table sizes that the peer has asked for since the last head. */
+    private long smallestTableBytes = NO_NEW_SIZE;
+
+    private long lastTableBytes;
 
     /** Starts the next head. Its first field doesn't vary, so that HPACK can announce a table's new size before it. */
     HeadEncoder begin(AsciiString name, AsciiString value) {
         size = 0;
+        if (smallestTableBytes != NO_NEW_SIZE) {
+            resizeTable();
+        }
         addRepeating(name, value);
         return this;
     }
@@ -75,8 +84,20 @@ final class HeadEncoder {
     }
 
     /** A peer may ask for a smaller table. A larger one is only an offer, and would let the peer decide our memory. */
-    void limitTable(long peersBytes) throws Http2Exception {
-        hpack.maxHeaderTableSize(Math.min(peersBytes, DEFAULT_HEADER_TABLE_SIZE));
+    void limitTable(long peersBytes) {
+        lastTableBytes = Math.min(peersBytes, DEFAULT_HEADER_TABLE_SIZE);
+        smallestTableBytes = Math.min(smallestTableBytes, lastTableBytes);
+    }
+
+    /** A head announces the smallest size and the last, and no other (RFC 7541, section 4.2). */
+    private void resizeTable() {
+        try {
+            hpack.maxHeaderTableSize(smallestTableBytes);
+            hpack.maxHeaderTableSize(lastTableBytes);
+        } catch (Http2Exception e) {
+            throw new IllegalStateException("Any size up to the default is valid", e);
+        }
+        smallestTableBytes = NO_NEW_SIZE;
         Arrays.fill(references, null);
     }
 

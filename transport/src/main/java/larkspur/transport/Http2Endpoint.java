@@ -54,7 +54,7 @@ abstract class Http2Endpoint<T> extends ByteToMessageDecoder {
     Http2Endpoint(boolean server, Channel channel, Outflow outflow) {
         this.server = server;
         this.channel = channel;
-        this.reader = new Http2Reader(server, new Listener());
+        this.reader = new Http2Reader(server, new Listener(), heads::limitTable);
         this.writer = new Http2Writer(outflow);
         this.flow = new FlowControl(channel, writer);
         outflow.beforeClose(() -> sayGoodbye(Http2Error.NO_ERROR));

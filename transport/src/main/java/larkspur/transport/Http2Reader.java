@@ -17,6 +17,7 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameListener;
 import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.util.function.LongConsumer;
 
 /**
  * Reads a connection's preface, and then its frames with Netty's reader. A whole head or a piece of a body that has no padding or
@@ -30,6 +31,7 @@ final class Http2Reader {
 
     private final boolean server;
     private final Http2FrameListener listener;
+    private final LongConsumer tableSizes;
     private final HeadDecoder heads = new HeadDecoder(Http2Endpoint.MAX_HEAD_BYTES);
     private final DefaultHttp2FrameReader frames = new DefaultHttp2FrameReader(heads);
     private boolean prefaceRead;
@@ -39,7 +41,9 @@ final class Http2Reader {
     private int continuedBytes;
     private int leftBytes;
 
-    Http2Reader(boolean server, Http2FrameListener listener) {
+    /** @param tableSizes gets each header table size in a frame of settings. The listener gets only the last */
+    Http2Reader(boolean server, Http2FrameListener listener, LongConsumer tableSizes) {
+        this.tableSizes = tableSizes;
         this.server = server;
         this.listener = listener;
     }
@@ -89,7 +93,20 @@ final class Http2Reader {
                     && (type == Http2FrameTypes.HEADERS
                             || type == Http2FrameTypes.PUSH_PROMISE
                             || type == Http2FrameTypes.CONTINUATION);
+            if (type == Http2FrameTypes.SETTINGS) {
+                readTableSizes(in.slice(start + FRAME_HEADER_LENGTH, length));
+            }
             frames.readFrame(ctx, in.slice(start, FRAME_HEADER_LENGTH + length), listener);
+        }
+    }
+
+    private void readTableSizes(ByteBuf entries) {
+        while (entries.isReadable(Http2CodecUtil.SETTING_ENTRY_LENGTH)) {
+            char id = entries.readChar();
+            long value = entries.readUnsignedInt();
+            if (id == Http2CodecUtil.SETTINGS_HEADER_TABLE_SIZE) {
+                tableSizes.accept(value);
+            }
         }
     }
 

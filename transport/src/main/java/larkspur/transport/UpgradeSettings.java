@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class UpgradeSettings {
     private UpgradeSettings() {}
 
-    /** Null unless they are there once and valid. The request is then served as it came. */
+    /** Null unless they are there once, valid, and give no setting twice. The request is then served as it came. */
     static @Nullable Http2Settings of(HttpHeaders fields) {
         List<String> offered = fields.getAll(HTTP_UPGRADE_SETTINGS_HEADER);
         if (offered.size() != 1) {
@@ -26,7 +26,9 @@ final class UpgradeSettings {
             while (entries.hasRemaining()) {
                 char id = entries.getChar();
                 Long value = Integer.toUnsignedLong(entries.getInt());
-                settings.put(id, value);
+                if (settings.put(id, value) != null) {
+                    return null;
+                }
             }
             return settings;
         } catch (IllegalArgumentException | BufferUnderflowException invalid) {

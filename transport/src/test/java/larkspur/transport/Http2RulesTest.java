@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ import larkspur.transport.HttpClient.Result;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What RFC 9113 asks of a client and a server, where Netty leaves it to them. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -47,6 +51,36 @@ class Http2RulesTest {
                 assertThat(server.count(Frames.RST_STREAM)).isOne();
             }
         }
+    }
+
+    /** RFC 7541, section 4.2. The head begins with 0x20 for a size of 0, and 0x3f 0x45 for one of 100. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void ofSeveralTableSizesTheSmallestAndTheLastAreAnnounced(boolean inOneFrame) throws IOException {
+        try (Socket socket = Rig.connect(rig.serve(Rig::echo).address().getPort())) {
+            Frames client = new Frames(socket);
+            client.writePreface();
+            ByteBuffer entries = ByteBuffer.allocate(inOneFrame ? 4 * 6 : 6);
+            for (int size : new int[] {200, 0, 300, 100}) {
+                entries.putShort((short) Frames.HEADER_TABLE_SIZE).putInt(size);
+                if (!entries.hasRemaining()) {
+                    client.write(Frames.SETTINGS, 0, 0, entries.clear().array());
+                }
+            }
+            client.write(Frames.HEADERS, Frames.WHOLE_REQUEST, 1, Frames.GET_ROOT);
+            client.await(Frames.HEADERS);
+
+            assertThat(client.payload).startsWith(0x20, 0x3f, 0x45, Frames.STATUS_200[0]);
+        }
+    }
+
+    /** The request is then served over HTTP/1.1. These give a table size of 0, and the second then one of 4,096. */
+    @Test
+    void anUpgradeThatGivesASettingTwiceIsNotTakenUp() {
+        assertThat(UpgradeSettings.of(new DefaultHttpHeaders().add("http2-settings", "AAEAAAAA")))
+                .isNotNull();
+        assertThat(UpgradeSettings.of(new DefaultHttpHeaders().add("http2-settings", "AAEAAAAAAAEAABAA")))
+                .isNull();
     }
 
     /** Section 6.9.1: a server with the widest window may still give back the bytes that it has read. */
