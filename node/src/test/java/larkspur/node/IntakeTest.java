@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,7 @@ import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.node.RulesBench.Sent;
 import larkspur.rules.Bytes;
+import larkspur.rules.Service;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
@@ -48,6 +50,7 @@ import larkspur.step.v1.StepRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What storefronts and operators are told, with the real steps behind intake. */
@@ -325,21 +328,7 @@ class IntakeTest {
     void aBookingThatOvertakesPaymentsNewsIsStillHeldToTheHoldsEnd() {
         Order order = bench.place("key");
         long expiresAt = bench.wallMillis + 60_000;
-        for (var step : List.of(
-                entry(bench.payment, "authorized"), entry(bench.stock, "reserved"), entry(bench.shipping, "booked"))) {
-            RulesBench.Place place = step.getKey();
-            place.hear(place.waitingSenders().getFirst().remove());
-            Sent sent = place.calls.removeFirst();
-            place.caller()
-                    .onVerdict(
-                            place,
-                            sent.subject(),
-                            sent.call(),
-                            Verdict.newBuilder()
-                                    .setResult(step.getValue())
-                                    .setExpiresAt(expiresAt)
-                                    .build());
-        }
+        succeedUnheard(expiresAt);
         bench.wallMillis = expiresAt;
 
         bench.intake.hear(bench.intake.waitingSenders().getLast().remove());
@@ -347,6 +336,28 @@ class IntakeTest {
         assertThat(bench.read(order))
                 .extracting(Order::getStatus, Order::getReason)
                 .containsExactly(Status.STUCK, Reason.HOLD_EXPIRED);
+    }
+
+    /** The hold has under an hour left, but it is this replay's own, and payment would refuse to make another. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplayAtPaymentAfterAColdStartIsConfirmedWhicheverNewsComesFirst(boolean paymentsIsLast) {
+        Order order = bench.place("key");
+        bench.payment.abandon(false);
+        bench.incarnation++;
+        bench.read(order);
+        bench.intakeRules.onLookedUp(bench.intake, bench.intake.lookUps.getFirst(), Service.ONE_PROVIDER, List.of());
+        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
+        succeedUnheard(bench.wallMillis + 60_000);
+
+        List<Deque<Envelope>> senders = bench.intake.waitingSenders();
+        for (int sender : paymentsIsLast ? List.of(1, 2, 0) : List.of(1, 0, 2)) {
+            bench.intake.hear(senders.get(sender).remove());
+        }
+        bench.deliverAll();
+
+        assertThat(bench.read(order).getStatus()).isEqualTo(Status.CONFIRMED);
+        assertThat(bench.payment.calls).map(Sent::operation).containsExactly("capture");
     }
 
     @Test
@@ -762,6 +773,25 @@ class IntakeTest {
         assertThat(last.getHistoryList()).hasSize(12);
         assertThat(last.getHistoryList().getFirst().getAt()).isEqualTo(order.getAcceptedAt());
         assertThat(last.getHistoryList().getLast().getAt()).isEqualTo(bench.wallMillis);
+    }
+
+    /** Each of the three steps makes its call, and their news waits for intake. */
+    private void succeedUnheard(long expiresAt) {
+        for (var step : List.of(
+                entry(bench.payment, "authorized"), entry(bench.stock, "reserved"), entry(bench.shipping, "booked"))) {
+            RulesBench.Place place = step.getKey();
+            place.hear(place.waitingSenders().getFirst().remove());
+            Sent sent = place.calls.removeFirst();
+            place.caller()
+                    .onVerdict(
+                            place,
+                            sent.subject(),
+                            sent.call(),
+                            Verdict.newBuilder()
+                                    .setResult(step.getValue())
+                                    .setExpiresAt(expiresAt)
+                                    .build());
+        }
     }
 
     private List<Order> stuckOrders(int count) {

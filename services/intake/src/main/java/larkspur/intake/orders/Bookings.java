@@ -37,8 +37,7 @@ final class Bookings {
         } else if (Reconciler.wasConfirmed(order)) {
             // It was confirmed in time. If its hold has ended since, its capture says so.
             confirm(order, booked);
-        } else if (Replays.mayRenew(order, expiresAt == Holds.GONE)
-                && Holds.needsRenewal(expiresAt, order.providerMillis())) {
+        } else if (Replays.mayRenew(order, expiresAt == Holds.GONE) && needsRenewal(order, expiresAt)) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));
             Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
         } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
@@ -51,6 +50,13 @@ final class Bookings {
                 Reconciler.doubt(order);
             }
         }
+    }
+
+    /** A live hold is the one that a replay at payment has made. Payment's news, which says so, may have been overtaken. */
+    private static boolean needsRenewal(StoredOrder order, long expiresAt) {
+        return History.wasLastReplayedAt(order.state(), Step.PAYMENT)
+                ? Holds.hasExpired(expiresAt, order.providerMillis())
+                : Holds.needsRenewal(expiresAt, order.providerMillis());
     }
 
     private static void confirm(StoredOrder order, ShipmentBooked booked) {

@@ -49,6 +49,15 @@ final class History {
         }
     }
 
+    static boolean wasLastReplayedAt(OrderState order, Step step) {
+        for (int index = order.history.length - 1; index >= 0; index--) {
+            if (outcomeOf(order.history[index]) == Outcome.REPLAYED) {
+                return stepOf(order.history[index]) == step.getNumber();
+            }
+        }
+        return false;
+    }
+
     private static boolean has(OrderState order, Outcome outcome) {
         for (long entry : order.history) {
             if (outcomeOf(entry) == outcome) {
