@@ -71,6 +71,22 @@ final class Shop {
                 List.of("", "", ""), 1, 1_000_000, retryBudget, callTimeout, SimulatedCluster.SMALL, customers);
     }
 
+    /** The same on six nodes, with intake on the first three and each step in a group of its own on the others. */
+    static Plan apart(Duration retryBudget) {
+        List<Integer> steps = List.of(3, 4, 5);
+        return Plan.scripted(
+                        Collections.nCopies(6, ""),
+                        1,
+                        1000,
+                        retryBudget,
+                        Duration.ofSeconds(1),
+                        SimulatedCluster.SMALL,
+                        2)
+                .with(
+                        Map.of("intake", List.of(0, 1, 2), "payment", steps, "stock", steps, "shipping", steps),
+                        List.of());
+    }
+
     /** Long enough for each shard to go back to its first node, too. */
     void awaitNodes() {
         world.simulation.runUntil(

@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.time.ZoneOffset;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 import larkspur.simulators.Provider;
-import larkspur.testkit.SimulatedCluster;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -174,17 +171,7 @@ class UncheckedClockTest {
     @Test
     void aBookingThatWaitsForTheTimeNeedsNoOperator() {
         List<Integer> intake = List.of(0, 1, 2);
-        List<Integer> steps = List.of(3, 4, 5);
-        Plan apart = Plan.scripted(
-                        Collections.nCopies(6, ""),
-                        1,
-                        1000,
-                        Duration.ofMinutes(15),
-                        Duration.ofSeconds(1),
-                        SimulatedCluster.SMALL,
-                        2)
-                .with(Map.of("intake", intake, "payment", steps, "stock", steps, "shipping", steps), List.of());
-        Shop.run(apart, Plant.NONE, shop -> {
+        Shop.run(Shop.apart(Duration.ofMinutes(15)), Plant.NONE, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'hold_lifetime_s':86400}");
             shop.fail("refuse book");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);

@@ -71,7 +71,14 @@ final class ForgottenWork {
                 || ledger.isRejected(Effect.BOOKING)) {
             return false;
         }
-        return order.step != Step.PAYMENT || hasLaterHold();
+        return order.step != Step.PAYMENT || hasLaterHold() || hasHoldUnasked();
+    }
+
+    /** With no call in doubt, payment knows of no such hold, and so has not voided it since the restore. */
+    private boolean hasHoldUnasked() {
+        return order.parkedClean
+                && order.unsentFromTry != 0
+                && ledger.hasHoldSince(CallKey.after(order.unsentFromTry - 1));
     }
 
     /** Intake has parked news of the steps, which may be any distance ahead of the order's own step. */

@@ -245,7 +245,8 @@ public final class Progress {
             if (state.renewal != null) {
                 state.renewal = state.renewal.parkedBefore(parked.step() == Step.PAYMENT ? nextTry : 0);
             } else if (parked.step() == state.step) {
-                state.parkedClean = parked.clean();
+                // While this news waited for a look-up, payment may have reported its call in doubt to be voided.
+                state.parkedClean = parked.clean() || (state.step == Step.PAYMENT && state.hold == Hold.NONE);
                 state.parkedBeforeTry = nextTry;
                 state.unsentFromTry = outage && work.reconcile() ? parked.nextTry() : 0;
             }
