@@ -292,4 +292,4 @@ A model that wrote none of them read the changes from e65bd46a to d05d1e97. Four
 | A start lasted until its cold start | Undone, since it excused more than seed 9021897 needed. Such a seed will fail again |
 | A letter that was taken before the copy could explain a forgotten hold | It must have been taken in the forgotten time |
 
-Two of 30,000 seeds from 9300000 failed at 92a7c9a5, and neither has been fixed. In 9327010 a restart of all nodes, after a restore, took a stuck order's dead letter away. In 9323335 an order read `hold_expired` earlier than the judge allows.
+Two of 30,000 seeds from 9300000 failed at 92a7c9a5. Seed 9323335 showed [a bug](bug-replay-renews-its-own-hold.md), and 9327010 was [misjudged](bug-simulation-misjudges-five-seeds.md), as were four others.

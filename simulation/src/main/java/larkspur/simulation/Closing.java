@@ -3,10 +3,12 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Terms;
+import larkspur.verify.evidence.OrderEvidence;
 import tools.jackson.databind.JsonNode;
 
 /** After the faults: lets the cluster come to rest, replays what is parked once, and has every promise judged. */
@@ -136,6 +138,7 @@ final class Closing {
 
     private List<String> unrest() {
         List<String> unrest = world.fleet.leaders().leftIn(Leaders.UNDER_WAY);
+        unrest.addAll(world.fleet.leaders().stillLookingUp());
         unrest.addAll(world.caretaker.unfinished());
         unrest.addAll(Layout.flaws(world.plan, world.fleet));
         if (world.wire.isTravelling()) {
@@ -180,21 +183,28 @@ final class Closing {
         List<Exchange> replays = Stream.concat(
                         world.clients.acceptedReplays().stream(), world.backups.jobsInCopies().stream())
                 .toList();
-        TakenLetters taken = world.fleet.leaders().takenLetters();
-        Excuses excuses = new Excuses(world.backups, replays, taken);
+        BiPredicate<OrderEvidence, String> excuses = excuses(world.backups, replays);
         long share = world.plan.backlogLimit() / world.plan.shards();
         for (Backups.Cut cut : world.backups.cuts()) {
             failures.addAll(cut.of(world.clients.history(), world.providers.calls())
-                    .judgeUnfinished(terms(share), new Excuses(cut.earlier(), replays, taken)::covers, world.story));
+                    .judgeUnfinished(terms(share), excuses(cut.earlier(), replays), world.story));
         }
         List<Exchange> withinReach =
                 history.stream().filter(exchange -> !isExcused(exchange)).toList();
         if (withinReach.size() == history.size()) {
-            failures.addAll(evidence.judge(terms(share), excuses::covers, world.story));
+            failures.addAll(evidence.judge(terms(share), excuses, world.story));
         } else {
-            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), excuses::covers, world.story));
+            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), excuses, world.story));
             failures.addAll(new Evidence(withinReach, audit, evidence.calls()).earlyRefusals(terms(share)));
         }
+    }
+
+    private BiPredicate<OrderEvidence, String> excuses(Backups backups, List<Exchange> replays) {
+        Leaders leaders = world.fleet.leaders();
+        Excuses forgottenReplays = new Excuses(backups, replays, leaders.takenLetters());
+        return (order, finding) -> forgottenReplays.covers(order, finding)
+                || (finding.endsWith("but no node has started since it was placed")
+                        && leaders.writtenDuringRestarts().contains(order.id()));
     }
 
     /** A refusal shows that the cluster holds a shard's share at least, unless what that shard has lent is out of its reach. */

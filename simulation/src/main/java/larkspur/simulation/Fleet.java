@@ -27,6 +27,7 @@ import larkspur.node.NodeSettings;
 import larkspur.node.Strain;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
+import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 import larkspur.saga.transactions.Surroundings;
@@ -182,6 +183,11 @@ final class Fleet {
         return isAlive(node) && replicas(node).stream().allMatch(Stores.ReplicaStatus::ready);
     }
 
+    private boolean isReady(int node, GroupId group) {
+        return isAlive(node)
+                && replicas(node).stream().anyMatch(replica -> replica.id().equals(group) && replica.ready());
+    }
+
     /** Starts a node for the first time. */
     void add(int node, Profile profile, News welcome) {
         hosts.put(node, new Host(profile, welcome));
@@ -284,6 +290,7 @@ final class Fleet {
         int node = process.node();
         Host host = host(node);
         lastStartMicros = story.micros();
+        leaders.noteStart(node, this::isReady);
         process.onHalt(halt -> haltIfGone(node, halt));
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();

@@ -20,6 +20,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyRow;
+import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Verb;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
@@ -49,11 +50,11 @@ final class Leaders {
     private static final class Term implements Store.Leader {
         final int number;
         final SimulatedProcess process;
-        final Store store;
+        final SurvivingStore store;
         final Store.Leader service;
         boolean deposed;
 
-        Term(int number, SimulatedProcess process, Store store, Store.Leader service) {
+        Term(int number, SimulatedProcess process, SurvivingStore store, Store.Leader service) {
             this.number = number;
             this.process = process;
             this.store = store;
@@ -85,6 +86,7 @@ final class Leaders {
     private final Map<GroupId, Term> newest = new HashMap<>();
     private final Map<GroupId, Assignment> assignments = new HashMap<>();
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
+    private final Set<String> writtenDuringRestarts = new HashSet<>();
 
     Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues) {
         this.poison = poison;
@@ -107,10 +109,11 @@ final class Leaders {
                 notice(process.node(), id, assignment);
                 stores.place(id, assignment, store -> {
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
+                    SurvivingStore surviving = new SurvivingStore(store, writtenDuringRestarts);
                     Store given = id.equals(Directory.GROUP)
                             ? store
-                            : takenLetters.watch(poison.lace(plant.store(store, process.loop())));
-                    Term term = new Term(number, process, store, onLeading.apply(given));
+                            : takenLetters.watch(poison.lace(plant.store(surviving, process.loop())));
+                    Term term = new Term(number, process, surviving, onLeading.apply(given));
                     // A node that was frozen may begin to serve a term that is long over.
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
@@ -139,6 +142,27 @@ final class Leaders {
             cues.happened(Cues.Moment.HEARD_OF_A_MOVE, node);
         }
         assignments.putIfAbsent(group, now);
+    }
+
+    /** @param isReady whether another node's replica of a group is */
+    void noteStart(int node, BiPredicate<Integer, GroupId> isReady) {
+        newest.forEach((group, term) -> {
+            List<Integer> voters =
+                    Objects.requireNonNull(assignments.get(group)).recorded().getVotersList();
+            if (voters.contains(node)
+                    && 2
+                                    * voters.stream()
+                                            .filter(voter -> voter != node && isReady.test(voter, group))
+                                            .count()
+                            < voters.size()) {
+                term.store.noteRestart();
+            }
+        });
+    }
+
+    /** The ids of the orders that a leader wrote after most of its group had restarted together, and never committed. */
+    Set<String> writtenDuringRestarts() {
+        return writtenDuringRestarts;
     }
 
     /** Terms go back when all nodes are restored from a copy. */
@@ -244,6 +268,20 @@ final class Leaders {
             }
         }
         return left;
+    }
+
+    /** Names the intakes that are still looking up their orders with dead letters. No table of work holds a look-up. */
+    List<String> stillLookingUp() {
+        return IntStream.range(0, plan.shards())
+                .filter(shard -> {
+                    Term term = newest.get(plan.groupOf("intake", shard));
+                    ByteString row =
+                            term == null || !term.isServing() ? null : term.store.get(firstByte("intake", 'u'));
+                    ReconcileSweep sweep = row == null ? null : Bytes.decode(ReconcileSweep.parser(), row);
+                    return sweep != null && (!sweep.getDone() || sweep.getAgain());
+                })
+                .mapToObj(shard -> new StoreId("intake", shard) + " still looks orders up")
+                .toList();
     }
 
     private static ByteString firstByte(String service, char table) {

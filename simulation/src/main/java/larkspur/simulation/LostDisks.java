@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import larkspur.directory.Berths;
 import larkspur.directory.v1.Berth;
+import larkspur.directory.v1.Seat;
 import larkspur.platform.Disk;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -98,7 +99,9 @@ final class LostDisks {
 
     /** It has its map back, and a ready replica of every group that anybody counts it in. */
     private boolean isMadeGood() {
-        if (!fleet.isInService(last)) {
+        // A `gone` that got no answer may take effect once a stand-in runs. That stops it, and its disk counts as lost
+        // again.
+        if (!fleet.isInService(last) || isDeclaredGone()) {
             return groupsThatCountIt().findAny().isEmpty();
         }
         List<GroupId> held =
@@ -106,6 +109,11 @@ final class LostDisks {
         return fleet.isReady(last)
                 && fleet.map(last).version() >= mapVersionThen
                 && groupsThatCountIt().allMatch(held::contains);
+    }
+
+    private boolean isDeclaredGone() {
+        return fleet.newestMap().seats().stream()
+                .anyMatch(seat -> seat.getNode() == last && seat.getState() == Seat.State.GONE);
     }
 
     private Stream<GroupId> groupsThatCountIt() {

@@ -26,18 +26,25 @@ final class TakenLetters {
         return new SameStore(store) {
             @Override
             public void delete(ByteString key) {
-                if (key.byteAt(0) == (byte) TABLE) {
-                    byOrder.computeIfAbsent(
-                                    new OrderRef(key.substring(BYTES_BEFORE_THE_ORDER)).id(), _ -> new ArrayList<>())
-                            .add(story.micros());
-                }
                 super.delete(key);
+                if (key.byteAt(0) == (byte) TABLE) {
+                    note(new OrderRef(key.substring(BYTES_BEFORE_THE_ORDER)).id());
+                }
+            }
+
+            // A copy forgets a write that had not committed. If the term ends first, the write's own time is all that
+            // is known.
+            private void note(String order) {
+                List<Long> times = byOrder.computeIfAbsent(order, _ -> new ArrayList<>());
+                int index = times.size();
+                times.add(story.micros());
+                whenCommitted(() -> times.set(index, story.micros()));
             }
         };
     }
 
     /** In microseconds, earliest first. */
     List<Long> of(String order) {
-        return byOrder.getOrDefault(order, List.of());
+        return byOrder.getOrDefault(order, List.of()).stream().sorted().toList();
     }
 }

@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.Exchange;
@@ -37,17 +38,49 @@ class ExcusesTest {
             shop.world.backups.restore(copy, shop::heal);
             shop.awaitNodes();
 
-            var order = CustomerEvidence.of(stuckAtStock.getCustomer(), List.of(), List.of(), List.of(first, second))
-                    .orders()
-                    .getFirst();
-            excused.add(new Excuses(
-                            shop.world.backups,
-                            List.of(job),
-                            shop.world.fleet.leaders().takenLetters())
-                    .covers(order, "a further authorization with no replay to explain it"));
+            excused.add(isExcused(shop, job, first, second));
         });
 
         assertThat(excused).containsExactly(service.equals("stock"));
+    }
+
+    /** The job is answered after the copy in both cases. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLetterThatWasTakenBeforeTheCopyExplainsAHoldOnlyIfThatHadNotCommitted(boolean committed) {
+        boolean excused = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+                    shop.fail("refuse reserve");
+                    SeenOrder order = shop.place(1).getFirst().getOrders(0);
+                    RestoreTest.awaitStuck(shop, order);
+                    Call first = call(order, "authorize", 1, shop.world.story.micros());
+                    shop.idle(1);
+                    Exchange.Builder job = Exchange.newBuilder().setSentMicros(shop.world.story.micros());
+                    shop.world.clients.operate("POST", "/v1/replays", "{}", _ -> {});
+                    TakenLetters taken = shop.world.fleet.leaders().takenLetters();
+                    shop.world.simulation.runUntil(
+                            () -> !taken.of(order.getId()).isEmpty(), Duration.ofSeconds(1));
+                    shop.world.simulation.runFor(committed ? Duration.ofMillis(100) : Duration.ofNanos(2000));
+                    Backups.Copy copy = shop.world.backups.take();
+                    shop.idle(1);
+                    job.setAnsweredMicros(shop.world.story.micros());
+                    Call second = call(order, "authorize", 2, shop.world.story.micros());
+                    shop.world.backups.restore(copy);
+                    return isExcused(shop, job.build(), first, second);
+                });
+
+        assertThat(excused).isEqualTo(!committed);
+    }
+
+    private static boolean isExcused(Shop shop, Exchange job, Call first, Call second) {
+        var order = CustomerEvidence.of(first.getCustomer(), List.of(), List.of(), List.of(first, second))
+                .orders()
+                .getFirst();
+        return new Excuses(
+                        shop.world.backups,
+                        List.of(job),
+                        shop.world.fleet.leaders().takenLetters())
+                .covers(order, "a further authorization with no replay to explain it");
     }
 
     @Test

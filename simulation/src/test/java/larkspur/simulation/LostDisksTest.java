@@ -1,0 +1,41 @@
+package larkspur.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.api.Topology;
+import larkspur.directory.v1.Seat;
+import larkspur.testkit.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** A storm takes one disk at a time, and the next as soon as the promises allow. */
+class LostDisksTest {
+    private static final Plan FOUR = Plan.scripted(
+            List.of("", "", "", ""), 1, 1000, Duration.ofSeconds(5), Duration.ofSeconds(1), SimulatedCluster.SMALL, 2);
+
+    @Test
+    void aStandInThatIsDeclaredGoneIsALostDiskUntilItsGroupsHaveLeftIt() {
+        Shop shop = new Shop(new World(1, FOUR, Plant.NONE));
+        Fleet fleet = shop.world.fleet;
+        LostDisks disks = new LostDisks(fleet);
+        shop.awaitNodes();
+        assertThat(disks.take(0)).isTrue();
+        fleet.rebuild(0);
+        shop.awaitNodes();
+
+        fleet.cluster().process(0).pause();
+        shop.idle(5);
+        fleet.cluster()
+                .process(1)
+                .loop()
+                .execute(() -> fleet.node(1).cluster().act(0, Topology.Action.DECLARE_GONE, _ -> {}));
+        shop.world.simulation.runUntil(
+                () -> fleet.newestMap().seats().get(0).getState() == Seat.State.GONE, Duration.ofMinutes(1));
+        assertThat(disks.take(1)).isFalse();
+
+        fleet.retire(0);
+        shop.idle(30);
+        assertThat(disks.take(1)).isTrue();
+    }
+}
