@@ -10,7 +10,7 @@ and news from before a cold start names no such keys.
 
 **Fix.** If payment has no call in doubt, a voided hold under a key that it had not sent is from the forgotten time. The dead letter then says so, and one replay is enough.
 
-**Test.** `ForgottenHoldTest`.
+**Test.** `ForgottenHoldTest`. On six real nodes the first replay ended in `processing_error` before the fix, and in a charge after it.
 
 **Cost.** None.
 
