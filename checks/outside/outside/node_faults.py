@@ -131,7 +131,8 @@ class NodeFaults:
 
     async def _lose_a_witness(self, name: str, keep_copy: bool) -> None:
         """Two nodes accept orders alone. One crashes, and the other forgets and meets the node that never heard."""
-        async with self.fault(f"{name}, one node behind and one dead", leaves_majority=False) as behind:
+        name += ", one node behind and one dead"
+        async with self.fault(name, leaves_majority=False, restarts_most=True) as behind:
             forgetful, dead = self._dice.sample([(behind + step) % len(self._cluster.members) for step in (1, 2)], 2)
             copy = await self._copy(forgetful) if keep_copy else None
             self._cluster.cut(self._links_from(behind) + self._links_to(behind))
@@ -169,6 +170,7 @@ class NodeFaults:
         planned: str | None = None,
         at_once: bool = False,
         restarts_all: bool = False,
+        restarts_most: bool = False,
     ) -> AsyncIterator[int]:
         """Draws a victim unless some are named. No shard counts as spared if other nodes may lose leaders too."""
         if not at_once:
@@ -182,9 +184,8 @@ class NodeFaults:
         yield victims[0] if victims else -1
         trouble = await self._cluster.await_ready()
         await asyncio.sleep(1)
-        self._recorder.add(
-            Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned, restarts_all=restarts_all)
-        )
+        fault = Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned)
+        self._recorder.add(fault._replace(restarts_all=restarts_all, restarts_most=restarts_most))
         self._recorder.add(Probe("D1", not trouble, f"after '{name}' on {victims} at {start:.3f}: {trouble}"))
         if trouble:
             raise RuntimeError(f"the cluster did not recover from '{name}' on {victims}: {trouble}")

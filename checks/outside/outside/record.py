@@ -97,6 +97,7 @@ class Fault(NamedTuple):
     struck: Sequence[int] | None = None
     other_victims: Sequence[int] = ()
     restarts_all: bool = False  # no node stayed up, so none can tell whether its disk is old
+    restarts_most: bool = False  # of some shards' replicas, which may have committed without the one that stayed up
 
 
 class Restore(NamedTuple):

@@ -124,6 +124,21 @@ class JudgeTest(unittest.TestCase):
                 record.calls.append(unavailable(4.05, end=4.2)._replace(intent=key))
                 self.assertEqual(excused, "D11" not in judge(record).stories)
 
+    def test_a_restart_of_most_replicas_excuses_an_unknown_charge_only_after_the_wait(self) -> None:
+        def is_honest(took_s: float = 2, **changes: object) -> bool:
+            record = honest_record()
+            fault = Fault("two nodes", 1.2, 3, True, leaves_majority=False, restarts_most=True)
+            record.faults.append(fault._replace(**changes))
+            record.calls.append(read(1.25, "good", version=2, charge="unknown")._replace(end=1.25 + took_s))
+            return "P15" not in judge(record).broken
+
+        self.assertTrue(is_honest())
+        self.assertFalse(is_honest(took_s=1.9))
+        self.assertFalse(is_honest(restarts_most=False))
+        self.assertFalse(is_honest(spared=[0]))
+        self.assertFalse(is_honest(start=0.2, end=0.9))
+        self.assertFalse(is_honest(start=5, end=6))
+
     def test_added_lines_are_caught(self) -> None:
         for number, (promise, words, lines) in enumerate(ADDED):
             with self.subTest(number=number, promise=promise):

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from ..record import FINAL, Entry, Intent, Record, total
+from ..record import FINAL, Entry, Fault, Intent, Record, total
 from .evidence import UNDO, Effect, Evidence, Order, Sighting, group
+from .limits import LOOK_UP_WAIT_S
 from .restores import forgotten
 from .verdicts import Verdicts
 
@@ -80,14 +81,23 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
     if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
         yield "rejected"
     if view.charge == "unknown" and view.status not in ("rejected", "cancelled"):
-        if not any(f.restarts_all and f.start < seen.end and order.sent < f.end for f in evidence.node_faults):
-            yield "charge unknown, with no restart of all nodes"
+        if not any(_puts_in_doubt(evidence, fault, order, seen) for fault in evidence.node_faults):
+            yield "charge unknown, with no restart to explain it"
     elif view.charge != "uncharged" and not confirmed:
         yield "charge"
     for restore in evidence.record.restores:
         stood = any(hold.until > restore.restored_at for hold in order.effects["authorize"])
         if view.hold == "held" and restore.restored_at < seen.start and not stood:
             yield "a hold that was voided before the restore"
+
+
+def _puts_in_doubt(evidence: Evidence, fault: Fault, order: Order, seen: Sighting) -> bool:
+    """The manual allows it once most replicas of the order's shard have restarted, and a read has waited in vain."""
+    if not (fault.start < seen.end and order.sent < fault.end):
+        return False
+    waited = seen.end - seen.start >= LOOK_UP_WAIT_S
+    struck = evidence.shard_of(seen.view.customer) not in fault.spared
+    return fault.restarts_all or (fault.restarts_most and struck and waited)
 
 
 def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator[str]:
