@@ -41,6 +41,14 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
         return false;
     }
 
+    /**
+     * Whether it is a refusal for want of room that other shards may yet give. Its transaction may then be dropped, and its request
+     * answered anew after later ones.
+     */
+    default boolean lacksRoom(R reply) {
+        return false;
+    }
+
     Parser<Q> requests();
 
     Parser<R> replies();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.directory.Berths;
 import larkspur.directory.Directory;
 import larkspur.load.v1.Exchange;
@@ -33,6 +34,41 @@ class BacklogLimitTest {
         });
     }
 
+    /** The orders that wait for the shard's leader reach it at once, and are more than its share. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.3, 1})
+    void norIfTheSaleBeginsWithARestartOfAllNodes(double busiestShare) {
+        run(3, world -> {
+            // Nodes that still have the founding map don't wait as they start, so the first restart is a quick one.
+            world.fleet.restartAll();
+            world.simulation.runFor(Duration.ofSeconds(20));
+            world.fleet.restartAll();
+            List<Exchange> placings = sell(world, SECONDS_TO_FILL + 6, busiestShare);
+
+            // Many shoppers give up while they wait, and their orders may be made although no 202 says so.
+            assertThat(placings).extracting(Exchange::getProblem).contains("backlog_full");
+            assertThat(moving(world) - notRefusedAfterTheFirstRefusal(placings).count())
+                    .isGreaterThanOrEqualTo(LIMIT * 9L / 10);
+        });
+    }
+
+    /** Orders pile up while the shard elects a leader, and in the frozen node's sockets. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void norIfANodeFreezesAndThaws(int node) {
+        run(3, world -> {
+            int first = world.clients.history().size();
+            sell(world, 3, 1);
+            world.fleet.cluster().process(node).pause();
+            sell(world, 5, 1);
+            world.fleet.cluster().process(node).resume();
+            sell(world, SECONDS_TO_FILL, 1);
+            List<Exchange> history = world.clients.history();
+            assertThat(beforeTheFirstRefusal(history.subList(first, history.size())))
+                    .isBetween(LIMIT * 9L / 10, (long) LIMIT);
+        });
+    }
+
     @Test
     void lendingNeedsNoDirectoryAndGoesRoundShardsThatAreDown() {
         run(12, world -> {
@@ -44,9 +80,7 @@ class BacklogLimitTest {
 
             // An impatient shopper's order may be made although no 202 says so.
             long made = moving(world);
-            long perhapsMadeLater = placings.stream()
-                    .dropWhile(placing -> !placing.getProblem().equals("backlog_full"))
-                    .filter(placing -> !placing.getProblem().equals("backlog_full"))
+            long perhapsMadeLater = notRefusedAfterTheFirstRefusal(placings)
                     .filter(placing ->
                             down.stream().noneMatch(node -> placing.getNode().equals("node " + node)))
                     .count();
@@ -99,13 +133,11 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the orders of a cold start's wait come at once", withExceptions = AssertionError.class)
     void alsoIfAnEvenSaleBeginsWithTheRestart() {
         assertBothBoundsAfterLowering(0, Duration.ZERO);
     }
 
     @Test
-    @ExpectedToFail(value = "the orders of a cold start's wait come at once", withExceptions = AssertionError.class)
     void orOneInASingleShard() {
         assertBothBoundsAfterLowering(1, Duration.ZERO);
     }
@@ -181,6 +213,12 @@ class BacklogLimitTest {
                 .takeWhile(placing -> !placing.getProblem().equals("backlog_full"))
                 .filter(placing -> placing.getHttpStatus() == 202)
                 .count();
+    }
+
+    private static Stream<Exchange> notRefusedAfterTheFirstRefusal(List<Exchange> placings) {
+        return placings.stream()
+                .dropWhile(placing -> !placing.getProblem().equals("backlog_full"))
+                .filter(placing -> !placing.getProblem().equals("backlog_full"));
     }
 
     private static long moving(World world) {

@@ -51,6 +51,8 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
     private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
 
+    private static final Duration PAUSE_FOR_ROOM = Duration.ofMillis(50);
+
     private final Loop loop;
     private final MemoryBudget budget;
     private final ReadRate rate;
@@ -135,6 +137,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
         private Loop.@Nullable Timer timer;
         private int heldBytes;
         private int fetches;
+        private Duration waitedForRoom = Duration.ZERO;
 
         Visit(ServiceStore store, Q request, int term, long waitNanos, Requester<R> requester) {
             this.store = store;
@@ -185,6 +188,11 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
         private void answer(OpenTransaction tx) {
             R reply = service.answer(tx, request);
+            if (service.lacksRoom(reply) && store.roomWait().goesOnAfter(waitedForRoom)) {
+                tx.drop();
+                awaitRoom();
+                return;
+            }
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
             long ageNanos = loop.nanoTime() - cameNanos;
             // A read may bring its order up to date, and the reads of a whole backlog would fill a short disk.
@@ -208,6 +216,14 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                     requester.reply(term, reply);
                 });
             }
+        }
+
+        /** No room can come while nothing commits, so a stall counts as one pause. */
+        private void awaitRoom() {
+            long dueNanos = loop.nanoTime() + PAUSE_FOR_ROOM.toNanos();
+            waitedForRoom = waitedForRoom.plus(PAUSE_FOR_ROOM);
+            store.whenCommitted(() ->
+                    loop.schedule(Duration.ofNanos(Math.max(0, dueNanos - loop.nanoTime())), this::answerAnew));
         }
 
         private boolean holdWait() {

@@ -78,7 +78,7 @@ public final class OpenTransaction implements Transaction {
     }
 
     /** Forgets all that the rule has decided so far. */
-    void drop() {
+    public void drop() {
         firstWrite = null;
         states = null;
         afterWrites = List.of();

@@ -11,6 +11,7 @@ import larkspur.rules.Service;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.flow.Backpressure;
+import larkspur.saga.flow.RoomWait;
 import larkspur.saga.flow.Share;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ public final class ServiceStore {
     private final StoreRows rows;
     private final Header header;
     private final Watchers watchers;
+    private final RoomWait roomWait;
     private final Failures failures;
     private long awakeMillis;
     private long stalledMillis = -1;
@@ -69,6 +71,7 @@ public final class ServiceStore {
         this.header = new Header(world.loop(), rows, group.store().isColdStart(), group::requestSeal);
         this.failures = new Failures(world.loop(), id);
         this.watchers = new Watchers(world.ticker());
+        this.roomWait = new RoomWait(world.loop(), group.store().isColdStart());
         this.awakeMillis = elapsedMillis();
         service.layout().ifPresent(layout -> group.slots().admit(number, layout, rows));
     }
@@ -195,6 +198,10 @@ public final class ServiceStore {
 
     public Watchers watchers() {
         return watchers;
+    }
+
+    public RoomWait roomWait() {
+        return roomWait;
     }
 
     Outputs outputs() {

@@ -33,6 +33,7 @@ import larkspur.intake.orders.Reconciler;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.Shortage;
@@ -255,6 +256,11 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public boolean isProvisional(Reply reply) {
         return reply.getProvisional();
+    }
+
+    @Override
+    public boolean lacksRoom(Reply reply) {
+        return reply.getRefusal() == Refusal.BACKLOG_FULL;
     }
 
     @Override
