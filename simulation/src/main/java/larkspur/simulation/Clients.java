@@ -118,6 +118,16 @@ final class Clients {
 
     /** Any other request of an operator's. The callback gets null unless it succeeded. */
     void operate(String method, String target, String json, Consumer<@Nullable JsonNode> then) {
+        operate(method, target, json, OPERATOR, then);
+    }
+
+    /** Under a key, so that it starts one job however often it is sent. */
+    void startJob(String target, String json, String key, Consumer<@Nullable JsonNode> then) {
+        operate("POST", target, json, OPERATOR.with("idempotency-key", key), then);
+    }
+
+    private void operate(
+            String method, String target, String json, Headers headers, Consumer<@Nullable JsonNode> then) {
         // A job names no order, and may run although its answer is lost.
         Exchange job = Exchange.newBuilder()
                 .setSentMicros(story.micros())
@@ -129,7 +139,7 @@ final class Clients {
         }
         send(
                 dice.pick(fleet.inService()),
-                HttpRequest.of(method, target, OPERATOR, json.getBytes(StandardCharsets.UTF_8)),
+                HttpRequest.of(method, target, headers, json.getBytes(StandardCharsets.UTF_8)),
                 result -> {
                     JsonNode answer = result instanceof HttpResponse response && response.status() / 100 == 2
                             ? JsonMapper.shared().readTree(response.body())

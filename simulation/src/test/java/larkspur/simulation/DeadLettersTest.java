@@ -137,7 +137,9 @@ class DeadLettersTest {
 
     /** Returns the job's path. */
     private static String start(Shop shop, String jobs, String filter) {
-        return jobs + "/" + shop.post(jobs, filter).get("id").asString();
+        String key = "job-" + shop.world.simulation.loop().nanoTime();
+        JsonNode job = shop.world.insist(jobs, then -> shop.world.clients.startJob(jobs, filter, key, then));
+        return jobs + "/" + job.get("id").asString();
     }
 
     private static JsonNode finish(Shop shop, String job) {
