@@ -19,3 +19,4 @@ A model tester saw that one just under it can too. With 2,397 orders waiting, ne
 
 A shard with no orders can't tell from its own rows whether the others are empty or hold the whole new limit. Refusing is the bug above, and accepting is this one. To know, it would have to hear from every shard
 after each start before it took an order, so that one shard that is down would close the shop. And during a rolling restart the leaders have different limits. No order is lost or answered wrongly, so I left it.
+[Waiting for a loan](bug-burst-outruns-the-loans.md) doesn't help here: the empty shard has room of its own, and so never waits.

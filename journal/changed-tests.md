@@ -287,7 +287,7 @@ A model that wrote none of them read the changes from e65bd46a to d05d1e97. Four
 
 | Change | Outcome |
 |---|---|
-| `BacklogLimitTest`'s sale began 3 s later | That hid a bug of [the wait at a cold start](bug-two-clusters-after-a-restore.md): with an even load, 191 orders got `backlog_full` while the first 255 of 2,400 were accepted. The old timing is back as two tests that are expected to fail. There was no time for a fix |
+| `BacklogLimitTest`'s sale began 3 s later | That hid a bug of [the wait at a cold start](bug-two-clusters-after-a-restore.md): with an even load, 191 orders got `backlog_full` while the first 255 of 2,400 were accepted. The old timing is back as two tests that are expected to fail. It was [fixed later](bug-burst-outruns-the-loans.md) |
 | The simulated operator ended the hold of two empty nodes | Undone. The hold was needless after all, and an empty node no longer waits for a voter that its groups have removed |
 | A start lasted until its cold start | Undone, since it excused more than seed 9021897 needed. Such a seed will fail again |
 | A letter that was taken before the copy could explain a forgotten hold | It must have been taken in the forgotten time |

@@ -4,6 +4,7 @@ import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,6 +67,14 @@ class BacklogLimitTest {
             List<Exchange> history = world.clients.history();
             assertThat(beforeTheFirstRefusal(history.subList(first, history.size())))
                     .isBetween(LIMIT * 9L / 10, (long) LIMIT);
+        });
+    }
+
+    @Test
+    void onlyAShardsFirstRefusalsWaitForALoan() {
+        run(3, world -> {
+            assertThat(slowestRefusal(sell(world, SECONDS_TO_FILL + 2, 1))).isLessThan(Duration.ofMillis(500));
+            assertThat(slowestRefusal(sell(world, 8, 1))).isLessThan(Duration.ofMillis(50));
         });
     }
 
@@ -219,6 +228,14 @@ class BacklogLimitTest {
         return placings.stream()
                 .dropWhile(placing -> !placing.getProblem().equals("backlog_full"))
                 .filter(placing -> !placing.getProblem().equals("backlog_full"));
+    }
+
+    private static Duration slowestRefusal(List<Exchange> placings) {
+        return placings.stream()
+                .filter(placing -> placing.getProblem().equals("backlog_full"))
+                .map(placing -> Duration.of(placing.getAnsweredMicros() - placing.getSentMicros(), ChronoUnit.MICROS))
+                .max(Duration::compareTo)
+                .orElseThrow();
     }
 
     private static long moving(World world) {
