@@ -341,3 +341,20 @@ All on one machine with 32 cores. No run lost an order or charged one twice.
 | 9e041b51 | 13 to 25 | All 16, seed 1 | Nothing |
 
 The look-ups have little margin: 500 and 571 in two runs of `partitions`.
+
+### A run beside CI
+
+At 8418f306 seed 1 broke P15 in `partitions`, D5 in `outage` at a stall of 1.2 s, and D5 and D13 in `five-nodes`. Its record was lost. P15 was [the check's mistake](bug-check-forgets-a-restart-of-two.md).
+For the rest, that commit and b2bd2cb ran side by side, once for each row. b2bd2cb has neither the commit's third sync nor the wait at a cold start. The machine's load was about 35 to 65.
+
+| Conditions | b2bd2cb | 8418f306 |
+|---|---|---|
+| `outage` | Held. Accepts' p50, p99 and longest: 21, 66 and 230 ms | Held. 22, 94 and 270 ms |
+| `five-nodes` | Held. D13's p99 was 40 ms | Held. 30 ms |
+| `outage`, each sync 30 ms slower | Broke P21, by a slow drain. 347, 609 and 1,066 ms | The same. 381, 682 and 1,082 ms |
+| `five-nodes`, each sync 30 ms slower | Broke D13 at 370 ms, D8 and D10 | Broke D13 at 360 ms, D8, D10 and D11 |
+| `outage`, one node frozen for 1.2 s, of which the judge is not told | Held | Held |
+| The same with two nodes | Broke D5, 243 times | Broke D5, 276 times |
+
+So a slow disk breaks D13, and a stall of two nodes breaks D5, with or without those commits. The third sync added about a tenth to an accept on the slow disk.
+What stalled in the lost run is unknown, and D5 in `five-nodes` did not come back.
