@@ -305,6 +305,30 @@ class FeedTest {
         });
     }
 
+    /** The second read-back finds only a late repeat, and not the order's last event. */
+    @Test
+    void afterAJumpAnotherReadBackUsesNoNumberTwice() {
+        withFeed((shop, topic) -> {
+            topic.allowsJumps = true;
+            shop.fail("refuse authorize");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(30);
+            shop.world.backups.restore(shop.world.backups.take(), topic::makeAgain);
+            shop.awaitNodes();
+            shop.fail("refuse book");
+            shop.intervene("replay", order);
+            shop.idle(30);
+            FeedEvent beforeLast = topic.eventsOf(order).reversed().get(1);
+            shop.world.backups.restore(shop.world.backups.take(), () -> topic.append(beforeLast));
+            shop.heal();
+            shop.awaitNodes();
+            shop.intervene("replay", order);
+
+            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(topic.jumps()).isOne();
+        });
+    }
+
     @Test
     void aRestartLeavesNoGapThoughAShardWasQuietForLongerThanTheRetention() {
         withFeed((shop, topic) -> {

@@ -207,7 +207,7 @@ final class Topic implements Plant {
                 from.getOffsetsCount() == 0 && logStart < early);
     }
 
-    private void append(FeedEvent event) {
+    void append(FeedEvent event) {
         log.add(event);
         List<FeedEvent> before =
                 firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());

@@ -90,6 +90,11 @@ final class Gaps {
                 .setAfterEvent(bounds.hasJump() ? before.getAfterEvent() : unread.getLastEvent()));
     }
 
+    /** Whether a jump lies between an order's own count and a sequence that is so far ahead of it. */
+    static boolean hasJump(int shift) {
+        return shift > LEAST_JUMP / 2;
+    }
+
     /** What to add to the order's own count. An event that was in the copy had the same number in the forgotten time. */
     static int baseOf(FeedBounds.Builder bounds, long number, FeedEvent event) {
         Jump jump = bounds.getJump();

@@ -66,7 +66,9 @@ final class ToldEvents {
             note.setShift(note.getShift() - 1);
         } else {
             int highest = highest(before.getEventsList());
-            sequence = highest < base ? own : Math.max(highest + 1, event.getSequence() + note.getShift());
+            // A note may lack the order's last events, and has a jump in its shift only once it has numbered one.
+            int counted = (Gaps.hasJump(note.getShift()) ? event.getSequence() : own) + note.getShift();
+            sequence = highest < base ? own : Math.max(highest + 1, counted);
             note.setShift(sequence - event.getSequence()).addEvents(outline(event, sequence));
         }
         if (isLast(event)) {
