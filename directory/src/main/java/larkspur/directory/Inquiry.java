@@ -55,6 +55,9 @@ final class Inquiry {
     private final Stores stores;
     private final Runnable onEnd;
     private final Mark mark;
+    /** An operator's word that came too late for one hold says nothing about the next. */
+    private final boolean hasOldWord;
+
     private final boolean mapWasLost;
     private final Set<Integer> heardOffHold = new HashSet<>();
     private boolean holding;
@@ -81,6 +84,7 @@ final class Inquiry {
         this.stores = stores;
         this.onEnd = onEnd;
         this.mark = Mark.onHold(self.disk());
+        this.hasOldWord = !mark.sweep();
         this.mapWasLost = MapFile.isLost(self.disk());
         this.holding = !atlas.hasCluster() || mapWasLost || mark.isSet();
     }
@@ -211,7 +215,7 @@ final class Inquiry {
     private void lookAtFolder() {
         if (!atlas.hasCluster()) {
             atlas.identify(ClusterId.load(self.disk()));
-        } else if (mark.has(RELEASE)) {
+        } else if (mark.has(RELEASE) && !hasOldWord) {
             LOG.warn("An operator has ended this node's hold");
             released = true;
         }

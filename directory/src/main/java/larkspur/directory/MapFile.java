@@ -32,6 +32,10 @@ public final class MapFile {
     /** Gives a folder without a map the one that its node got on joining. The node then starts on hold. */
     public static void saveWelcome(Disk disk, News map) {
         if (read(disk).isEmpty()) {
+            if (ClusterId.load(disk).equals(ClusterId.NONE)) {
+                Mark.rebuilding(disk).set();
+            }
+            Mark.onHold(disk).sweep();
             Mark.onHold(disk).set();
             save(disk, map);
         }

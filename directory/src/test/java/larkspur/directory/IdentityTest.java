@@ -106,6 +106,37 @@ class IdentityTest {
         town.awaitSettledOn(0, 1, 2);
     }
 
+    @Test
+    void aWordThatCameAfterAHoldBeginsNoneAndEndsNoLaterOne() {
+        Town town = new Town(1, 3);
+        town.run(5);
+        FOUNDERS.forEach(town::release);
+        FOUNDERS.forEach(town.cluster::kill);
+        for (int node : List.of(1, 2)) {
+            SimulatedDisk disk = town.cluster.disk(node);
+            disk.makeUnreadable("map/" + disk.list("map").getFirst());
+        }
+        town.cluster.start(0);
+        assertThat(town.directory(0).doubt().orElse("")).doesNotContain("began with no map");
+
+        List.of(1, 2).forEach(town.cluster::start);
+        town.run(60);
+        assertNoneTakesPart(town, List.of(1, 2));
+    }
+
+    /** Only then does its readiness probe name a hold, rather than replicas that are behind. */
+    @Test
+    void aNodeThatJoinsOnAnEmptyFolderIsRebuildingUntilItHasItsReplicas() {
+        Town town = new Town(1, 3);
+        town.run(5);
+        town.join(0, 3);
+        assertThat(town.directory(3).isRebuilding()).isTrue();
+
+        town.awaitSettledOn(0, 1, 2, 3);
+        town.run(10);
+        assertThat(town.directory(3).isRebuilding()).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"false, false", "false, true", "true, false", "true, true"})
     void drainedFoundersThatCanNotReadTheirMapsServeNoSecondCluster(boolean errorPasses, boolean othersAreDown) {
