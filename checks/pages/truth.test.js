@@ -64,6 +64,23 @@ describe("with a long retry budget", () => {
     await inspect(page, "orders-stale");
   });
 
+  test("over HTTP/1.1 two windows' waits don't keep a new order out of sight", async () => {
+    await cluster.setFaults("payment", [{ fault: "refuse" }]);
+    for (let n = 0; n < 3; n++) {
+      await cluster.place("twice");
+    }
+    const address = `${cluster.url(0)}/orders#token=${cluster.token("twice")}`;
+    const page = await browser.open(address, PHONE);
+    const other = await browser.openBeside(page, address);
+    await until(async () => (await other.getByRole("article").count()) === 3);
+    await cluster.place("twice");
+    await until(async () => (await page.getByRole("article").count()) === 4);
+
+    // A list queues for as long as a wait may last.
+    const waits = browser.requested.filter((url) => url.includes("/customers/twice/") && url.includes("wait="));
+    assert.deepEqual([...new Set(waits.map((url) => new URL(url).searchParams.get("wait")))], ["2s"]);
+  });
+
   test("the newest order comes first, though its node's clock was behind", async () => {
     const older = await cluster.place("nina");
     const orders = [

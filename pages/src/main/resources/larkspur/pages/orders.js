@@ -9,6 +9,8 @@ import { mayChange, standing } from "./wording.js";
 const PAGE = 10;
 /** A browser opens six connections to a server, and each waiting read holds one. The other open orders are polled. */
 const MOST_FOLLOWED = 3;
+/** All of a browser's windows share those six unless the protocol has streams, and a list then queues until some wait ends. */
+const WAIT = ["h2", "h3"].includes(performance.getEntriesByType("navigation")[0]?.nextHopProtocol) ? "20s" : "2s";
 /** No more than this are listed unasked, however many are open. */
 const MOST_UNASKED = 100;
 const LIST_EVERY_MS = 10_000;
@@ -167,7 +169,7 @@ function update(from) {
 
 async function follow(from, { id, version }) {
   from.followed.add(id);
-  const order = await read(from, id, url`?after_version=${version}&wait=20s`);
+  const order = await read(from, id, url`?after_version=${version}&wait=${WAIT}`);
   if (order) {
     learn(from, order);
   }
