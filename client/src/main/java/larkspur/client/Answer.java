@@ -1,7 +1,10 @@
 package larkspur.client;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
@@ -21,9 +24,11 @@ final class Answer implements Consumer<Try> {
         }
     }
 
-    void await() {
+    void await(Duration atMost) {
         try {
-            last.get();
+            last.get(TimeUnit.NANOSECONDS.convert(atMost), TimeUnit.NANOSECONDS);
+        } catch (TimeoutException _) {
+            giveUp("the time is up, and no node has answered");
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             giveUp("the thread was interrupted");

@@ -29,6 +29,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class OrderClient implements AutoCloseable {
     private static final Duration LONGEST_POLL = Duration.ofSeconds(20);
     private static final Duration POLL_GAP = Duration.ofMillis(20);
+    /** The last read of a wait ends only once the time is up, and may meet an election. */
+    private static final Duration OVERTIME = Duration.ofSeconds(3);
 
     private static final Set<String> CONTENT_FAULTS = Set.of("invalid_request", "too_large", "key_reused");
 
@@ -106,7 +108,7 @@ public final class OrderClient implements AutoCloseable {
         return JSON.readValue(answer.success("Can't list the orders").body(), Page.class);
     }
 
-    /** A later version as soon as there is one, or the order as it is when the time is up. */
+    /** A later version as soon as there is one, or the order as it is when the time is up. It throws if no node has told that 3 s later. */
     public Order awaitChange(Order order, Duration timeout) {
         long startNanos = System.nanoTime();
         Duration bounded = bounded(timeout);
@@ -118,8 +120,10 @@ public final class OrderClient implements AutoCloseable {
                 List.of(LONGEST_POLL, left.get().isPositive() ? left.get().plusMillis(1) : Duration.ZERO));
         while (true) {
             Session current = session();
-            Order now = order(current.await(answer -> current.router.poll(
-                    order.customer(), wait, duration -> requests.awaitChange(order, duration), answer)));
+            Order now = order(current.await(
+                    bounded(left.get()).plus(OVERTIME),
+                    answer -> current.router.poll(
+                            order.customer(), wait, duration -> requests.awaitChange(order, duration), answer)));
             if (now.version() > order.version() || !left.get().isPositive()) {
                 return now;
             }

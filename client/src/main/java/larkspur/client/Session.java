@@ -1,6 +1,7 @@
 package larkspur.client;
 
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -39,6 +40,11 @@ final class Session {
 
     /** Runs the task on the loop, and returns once the answer that it is given has its last try. */
     Answer await(Consumer<Answer> send) {
+        return await(ChronoUnit.FOREVER.getDuration(), send);
+    }
+
+    /** Likewise, but it gives the answer up after this long. */
+    Answer await(Duration atMost, Consumer<Answer> send) {
         Answer answer = new Answer();
         awaited.add(answer);
         String cause = endedBecause;
@@ -47,7 +53,7 @@ final class Session {
         } else {
             answer.giveUp(cause);
         }
-        answer.await();
+        answer.await(atMost);
         awaited.remove(answer);
         return answer;
     }

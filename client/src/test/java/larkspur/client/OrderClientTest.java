@@ -352,6 +352,17 @@ class OrderClientTest {
         assertThat(client.awaitChange(placed, Duration.ofMinutes(5)).isFinal()).isTrue();
     }
 
+    /** The first try would last 5 s, and have a resend. */
+    @Test
+    void aWaitThatNobodyAnswersEndsSoonAfterItsTime() {
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+        cluster.answer = _ -> null;
+
+        assertThatThrownBy(() -> client.awaitFinal(placed, Duration.ofMillis(100), _ -> {}))
+                .isInstanceOf(ClientException.class)
+                .hasMessageContaining("the time is up");
+    }
+
     @Test
     void aResendWaitsOnlyForTheTimeThatIsLeft() {
         answer(order(202, 1, "pending"), problem(503, "unavailable"), order(200, 2, "confirmed"));
