@@ -116,6 +116,10 @@ final class Tokens {
             if (!name.equals("sub") && value instanceof Number time && Math.abs(time.doubleValue()) > LATEST_SECONDS) {
                 throw invalid("has an " + name + " that is out of range. It counts seconds");
             }
+            // The library would write it out again, 1.10 as "1.1" and a long id rounded, which may be another customer.
+            if (name.equals("sub") && value instanceof Double) {
+                throw invalid("must have a string as its sub, or a whole number below 2^63");
+            }
             used.put(name, value);
             try {
                 claims = JWTClaimsSet.parse(used);

@@ -89,6 +89,21 @@ class TokensTest {
     }
 
     @Test
+    void aNumberNamesACustomerOnlyIfItCanBeReadExactly() {
+        Tokens tokens = new Tokens(Rig.TOKEN_KEYS, InstantSource.fixed(Rig.NOW));
+        String claims = claims("alice", NOW + 60);
+
+        for (String exact : List.of("42", "9223372036854775807")) {
+            assertThat(tokens.customerOf(token(claims.replace("\"alice\"", exact))))
+                    .isEqualTo(exact);
+        }
+        for (String inexact : List.of("1.10", "1e2", "9223372036854775808", "9223372036854775809")) {
+            assertThatThrownBy(() -> tokens.customerOf(token(claims.replace("\"alice\"", inexact))))
+                    .hasMessageContaining("string as its sub");
+        }
+    }
+
+    @Test
     void onlyHs256UnderATokenKeyIsASignature() {
         String claims = claims("alice", NOW + 60);
         String[] bobs = token(claims("bob", NOW + 60)).split("\\.", -1);
