@@ -28,7 +28,7 @@ final class BrokerProbe {
     /** Far more than a producer of one topic is ever told. Read as a length, a TLS alert is 336 MiB, and "HTTP" 1,157 MiB. */
     static final int MOST_ANSWER_BYTES = 16 << 20;
 
-    /** The producer sends nothing meanwhile. */
+    /** Short enough that a new producer can pass over a silent address within its {@code max.block.ms}. */
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private static final String ID = "probe";
@@ -47,7 +47,7 @@ final class BrokerProbe {
 
     /** Blocks. An address that only hangs up is harmless, and the producer's own connection will say why. */
     Optional<String> objection(InetSocketAddress address) throws IOException {
-        String name = address.getHostString() + ":" + address.getPort();
+        String name = nameOf(address);
         LogContext log = new LogContext();
         BoundedPool pool = new BoundedPool();
         try (Metrics metrics = new Metrics();
@@ -85,6 +85,10 @@ final class BrokerProbe {
             }
         }
         return Optional.of(name + " did not answer in " + PATIENCE.toSeconds() + " s");
+    }
+
+    static String nameOf(InetSocketAddress address) {
+        return address.getHostString() + ":" + address.getPort();
     }
 
     private static final class BoundedPool extends SimpleMemoryPool {

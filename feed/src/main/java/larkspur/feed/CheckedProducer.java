@@ -1,12 +1,9 @@
 package larkspur.feed;
 
-import java.io.IOException;
 import java.lang.reflect.Constructor;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientUtils;
@@ -20,7 +17,6 @@ import org.apache.kafka.clients.producer.internals.ProducerInterceptors;
 import org.apache.kafka.clients.producer.internals.ProducerMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
-import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Time;
@@ -100,36 +96,5 @@ record CheckedProducer(Producer<String, byte[]> kafka, ProducerMetadata metadata
                 Time.class);
         constructor.setAccessible(true);
         return constructor.newInstance(config, null, null, metadata, client, null, versions, Time.SYSTEM);
-    }
-
-    /** The probe is needed although its answers are bounded, because SASL's exchange reads past that bound. */
-    private static final class ProbingSelector extends Selector {
-        private final BrokerProbe probe;
-        private final Consumer<String> onRefusal;
-
-        ProbingSelector(ProducerConfig config, BrokerProbe probe, Consumer<String> onRefusal, LogContext log) {
-            super(
-                    BrokerProbe.MOST_ANSWER_BYTES,
-                    config.getLong(ProducerConfig.CONNECTIONS_MAX_IDLE_MS_CONFIG),
-                    new Metrics(),
-                    Time.SYSTEM,
-                    "producer",
-                    Map.of(),
-                    /* metricsPerConnection= */ false,
-                    ClientUtils.createChannelBuilder(config, Time.SYSTEM, log),
-                    log);
-            this.probe = probe;
-            this.onRefusal = onRefusal;
-        }
-
-        @Override
-        public void connect(String id, InetSocketAddress address, int sendBytes, int receiveBytes) throws IOException {
-            Optional<String> refusal = probe.objection(address);
-            if (refusal.isPresent()) {
-                onRefusal.accept(refusal.get());
-                throw new IOException(refusal.get());
-            }
-            super.connect(id, address, sendBytes, receiveBytes);
-        }
     }
 }

@@ -12,12 +12,15 @@ import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class KafkaSinkTest {
     private static final String HTTP = "HTTP/1.1 400 Bad Request\r\n\r\n";
     private static final String TLS_ALERT = "\025\003\003\000\002\002\120";
+    private static final FeedEvent EVENT =
+            FeedEvent.newBuilder().setOrder(OrderRef.of("ada", 7).key()).build();
 
     @ParameterizedTest
     @CsvSource({"PLAINTEXT, true", "PLAINTEXT, false", "SASL_PLAINTEXT, true"})
@@ -31,15 +34,34 @@ class KafkaSinkTest {
             given.setProperty(
                     "sasl.jaas.config",
                     "org.apache.kafka.common.security.plain.PlainLoginModule required username=\"a\" password=\"b\";");
-            FeedEvent event =
-                    FeedEvent.newBuilder().setOrder(OrderRef.of("ada", 7).key()).build();
             var outcome = new CompletableFuture<Sink.Outcome>();
 
             new KafkaSink(ProducerSettings.of(address, given), "orders")
-                    .send("kafka", List.of(event), outcome::complete);
+                    .send("kafka", List.of(EVENT), outcome::complete);
 
-            assertThat(outcome.get().unsent()).containsExactly(event);
+            assertThat(outcome.get().unsent()).containsExactly(EVENT);
             assertThat(outcome.get().cause()).contains(server.getLocalPort() + " does not answer as a Kafka broker");
+        }
+    }
+
+    @Test
+    void aSendFollowsItsPartitionAwayFromALeaderThatIsSilent() throws Exception {
+        try (FakeBroker broker = new FakeBroker();
+                ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            broker.nameAsLeader(silent.getLocalPort());
+            var outcome = new CompletableFuture<Sink.Outcome>();
+            Properties given = new Properties();
+            given.setProperty("delivery.timeout.ms", "40000");
+
+            new KafkaSink(ProducerSettings.of("127.0.0.1:" + broker.port(), given), FakeBroker.TOPIC)
+                    .send(FakeBroker.CLUSTER, List.of(EVENT), outcome::complete);
+            try (Socket _ = silent.accept();
+                    Socket _ = silent.accept()) {
+                broker.nameAsLeader(broker.port());
+
+                assertThat(outcome.get().unsent()).as(outcome.get().cause()).isEmpty();
+                assertThat(outcome.get().reached()).containsEntry(0, 1L);
+            }
         }
     }
 
