@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import larkspur.simulators.CallStream;
 import larkspur.simulators.MemoryStore;
 import larkspur.simulators.Provider;
@@ -46,6 +47,7 @@ final class Providers {
     private final Map<Provider, Long> sent = new EnumMap<>(Provider.class);
     private final Set<Provider> losingKeys = EnumSet.noneOf(Provider.class);
     private final Set<Provider> refusingAfterwards = EnumSet.noneOf(Provider.class);
+    private Set<String> invalidPaths = Set.of();
     private boolean decliningEveryCard;
 
     Providers(Simulation simulation, Story story) {
@@ -111,6 +113,11 @@ final class Providers {
         set(losingKeys, provider, losing);
     }
 
+    /** Every call of these operations loses its key, and no other. */
+    void loseKeysOf(String... operations) {
+        invalidPaths = Stream.of(operations).map(operation -> "/v1/" + operation).collect(Collectors.toSet());
+    }
+
     /** It loses keys, and also puts refusals of its own in the place of some answers, when the call has executed. */
     void setBrokenProxy(Provider provider, boolean broken) {
         setLosingKeys(provider, broken);
@@ -155,7 +162,7 @@ final class Providers {
             return HttpRequest.of(
                     request.method(), request.target(), request.headers(), body.getBytes(StandardCharsets.UTF_8));
         }
-        return losingKeys.contains(provider) && dice.chance(0.5)
+        return invalidPaths.contains(request.path()) || (losingKeys.contains(provider) && dice.chance(0.5))
                 ? HttpRequest.of(request.method(), request.target(), Headers.NONE, request.body())
                 : request;
     }

@@ -300,6 +300,28 @@ class RenewalTest {
     }
 
     @Test
+    void norOneWhoseMarkWasAnswered400ForAWhile() {
+        List<Object> ending = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+                    SeenOrder order = strand(shop, Origin.UNPAID);
+                    Backups.Copy copy = shop.world.backups.take();
+                    shop.world.providers.loseKeysOf("void");
+                    long before = shop.world.providers.callsTo(PAYMENT);
+                    shop.intervene("dismiss", order);
+                    shop.idle(300);
+                    boolean backedOff = shop.world.providers.callsTo(PAYMENT) - before < 100;
+                    long letters = shop.backlog("dead_letters");
+                    shop.world.providers.loseKeysOf();
+                    shop.idle(SETTLING_SECONDS);
+                    restore(shop, copy);
+                    replay(shop, order);
+                    return List.of(shop.executed(), letters, backedOff);
+                });
+
+        assertThat(ending).containsExactly(List.of("authorize", "reserve", "book"), 0L, true);
+    }
+
+    @Test
     void norOneWhoseDismissalPaymentCouldNotHandle() {
         List<Object> ending = BeyondARestoreTest.outcome(
                 Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {

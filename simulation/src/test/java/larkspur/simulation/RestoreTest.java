@@ -145,6 +145,24 @@ class RestoreTest {
         });
     }
 
+    @Test
+    void aCancellationsMarksThatAreAnswered400BecomeDeadLettersAndAReplayLeavesThem() {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = reach(shop, State.STUCK_AT_PAYMENT, Ending.CANCELLED);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.world.providers.loseKeysOf("void", "unbook");
+            cancel(shop, order, Ending.CANCELLED);
+            assertThat(shop.backlog("dead_letters")).isEqualTo(2);
+            shop.world.providers.loseKeysOf();
+            shop.intervene("replay", order);
+            shop.idle(PARKING_SECONDS);
+            restore(shop, copy);
+            shop.idle(PARKING_SECONDS);
+
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+        });
+    }
+
     /** The first restore carries the order on, so the second finds calls that were made under a restored copy. */
     @ParameterizedTest
     @EnumSource

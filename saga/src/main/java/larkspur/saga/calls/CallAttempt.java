@@ -12,6 +12,7 @@ import larkspur.saga.calls.Provider.Answer;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Result;
 import larkspur.saga.transactions.Failures;
+import larkspur.saga.transactions.OpenTransaction;
 import larkspur.saga.transactions.ServiceStore;
 import org.jspecify.annotations.Nullable;
 
@@ -291,7 +292,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 decide(verdict, lookedUp);
             }
             case Provider.Invalid(String error, boolean _) ->
-                conclude(dispatcher.park(task, tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error)));
+                giveBack(error, tx -> outlet.caller().onInvalid(tx, task.subject, task.call, error));
             case Provider.Blocked _ -> {
                 task.call = task.call.withNextKey();
                 if (lookedUp) {
@@ -365,7 +366,16 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private void park(String error) {
-        conclude(dispatcher.park(task, tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error)));
+        giveBack(error, tx -> outlet.caller().onUnusable(tx, task.subject, task.call, error));
+    }
+
+    private void giveBack(String error, Consumer<OpenTransaction> rule) {
+        if (store.attemptPiece(tx -> outlet.caller().insistsOnCall(tx, task.subject))
+                .orElse(false)) {
+            fail(error, false);
+        } else {
+            conclude(dispatcher.park(task, rule));
+        }
     }
 
     /** If the rule threw, the call stays in doubt, and a later attempt fetches the same verdict. */

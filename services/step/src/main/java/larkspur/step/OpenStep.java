@@ -65,6 +65,10 @@ final class OpenStep {
         return isIn(Phase.FOLLOWING_UP) || isIn(Phase.MARKING);
     }
 
+    boolean isMarkingDismissal() {
+        return isIn(Phase.MARKING) && hold.confirmed();
+    }
+
     void retryRefused(StepState current) {
         Call refused = current.refused();
         if (refused != null) {

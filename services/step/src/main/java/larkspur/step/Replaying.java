@@ -40,11 +40,10 @@ record Replaying(OpenStep step) {
     void refuse(Call call, String error) {
         step.count(call);
         StepState current = step.existing();
-        if (current.phase() == Phase.MARKING && step.hold.confirmed()) {
-            // A letter would ask the operator to dismiss the mark of a dismissal.
+        if (step.isMarkingDismissal()) {
+            // Even a verdict that refuses the mark shows its key in look-ups.
             step.remove();
         } else if (current.phase() == Phase.REVERSING_TO_RESUME) {
-
             stopWaiting(call, step.hold.confirmed() ? OpenStep.reasonToRefuse(call) : Reason.PROCESSING_ERROR, error);
         } else {
             step.amend(current.phase(), current.parked(), call);

@@ -150,6 +150,12 @@ public final class StepService implements Caller {
         parkForOperator(tx, subject, call.withDoubt(true), error);
     }
 
+    /** Without its mark a restore forgets a dismissal, and a replay may charge the card. */
+    @Override
+    public boolean insistsOnCall(Transaction tx, Subject subject) {
+        return stepOf(new OrderWork(tx, subject, 0, false)).state().isMarkingDismissal();
+    }
+
     @Override
     public void onExpired(Transaction tx, Subject subject, Call call) {
         stepOf(tx, subject, call).expire(call);
