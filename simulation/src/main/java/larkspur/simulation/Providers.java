@@ -115,7 +115,8 @@ final class Providers {
 
     /** Every call of these operations loses its key, and no other. */
     void loseKeysOf(String... operations) {
-        invalidPaths = Stream.of(operations).map(operation -> "/v1/" + operation).collect(Collectors.toSet());
+        invalidPaths =
+                Stream.of(operations).map(operation -> "/v1/" + operation).collect(Collectors.toSet());
     }
 
     /** It loses keys, and also puts refusals of its own in the place of some answers, when the call has executed. */

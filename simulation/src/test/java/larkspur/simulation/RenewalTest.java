@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay renews an order's hold. Each stage of that meets an outage, a restart of all nodes, and a restore. */
 class RenewalTest {
@@ -319,6 +320,24 @@ class RenewalTest {
                 });
 
         assertThat(ending).containsExactly(List.of("authorize", "reserve", "book"), 0L, true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "neither the backup nor a provider holds it", withExceptions = AssertionError.class)
+    void norOneWhoseMarkHadNotReachedPayment() {
+        List<String> executed = BeyondARestoreTest.outcome(
+                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+                    SeenOrder order = strand(shop, Origin.UNPAID);
+                    Backups.Copy copy = shop.world.backups.take();
+                    shop.fail("refuse void");
+                    shop.intervene("dismiss", order);
+                    shop.idle(5);
+                    restore(shop, copy);
+                    replay(shop, order);
+                    return shop.executed();
+                });
+
+        assertThat(executed).doesNotContain("capture");
     }
 
     @Test

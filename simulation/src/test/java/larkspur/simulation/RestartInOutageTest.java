@@ -14,11 +14,11 @@ import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.simulation.RestoreTest.Layout;
 import larkspur.simulators.Provider;
+import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes start while a provider is down, so no order can be looked up there. */
 class RestartInOutageTest {
@@ -73,7 +73,6 @@ class RestartInOutageTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a look-up that had a probe's turn is reported", withExceptions = AssertionError.class)
     void aWholeBacklogAtTheWarehouseBlamesPaymentForItsLookUps() {
         Plan plan = Shop.small(Duration.ofSeconds(30), Duration.ofSeconds(1), 402);
         List<SeenOrder> backlog = BeyondARestoreTest.outcome(plan, Plant.NONE, shop -> {
@@ -90,6 +89,62 @@ class RestartInOutageTest {
         });
 
         assertThat(backlog).extracting(SeenOrder::getReason).containsOnly("payment_unavailable");
+    }
+
+    /** Only probes get a look-up, and the shards and steps of a node share those. */
+    @ParameterizedTest
+    @CsvSource({"reserve, refuse", "reserve, hang", "book, refuse"})
+    void andGetsStuckOnTime(String operation, String fault) {
+        Plan plan = Plan.scripted(
+                List.of("", "", ""),
+                12,
+                1_000_000,
+                Duration.ofSeconds(60),
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                2002);
+        Shop.run(plan, Plant.NONE, shop -> {
+            shop.fail("refuse " + operation);
+            List<Exchange> orders = shop.sell(10);
+            shop.world.backups.restore(shop.world.backups.take(), () -> {
+                shop.heal();
+                shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
+            });
+            shop.awaitNodes();
+            shop.idle(35);
+            assertThat(shop.backlog("stuck")).isZero();
+            shop.idle(30);
+
+            assertThat(shop.backlog("moving")).isZero();
+            assertThat(shop.read(orders))
+                    .extracting(order -> order.getStatus() + " " + order.getReason())
+                    .containsOnly("stuck payment_unavailable");
+            shop.heal();
+        });
+    }
+
+    /** New orders take the probes, so no look-up shows that payment is back. */
+    @Test
+    void itBlamesTheWarehouseOnceTheTwoHaveChangedPlaces() {
+        Plan plan = Shop.small(Duration.ofSeconds(60), Duration.ofSeconds(1), 1002);
+        Shop.run(plan, Plant.NONE, shop -> {
+            shop.fail("refuse reserve");
+            List<Exchange> orders = shop.place(100);
+            shop.idle(5);
+            shop.world.backups.restore(
+                    shop.world.backups.take(),
+                    () -> shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','operation':'lookup'}]"));
+            shop.awaitNodes();
+            shop.sell(2);
+            shop.idle(10);
+            shop.world.providers.put(PAYMENT, "faults", "[]");
+            shop.idle(70);
+
+            assertThat(shop.read(orders))
+                    .extracting(order -> order.getStatus() + " " + order.getReason())
+                    .containsOnly("stuck warehouse_unavailable");
+            shop.heal();
+        });
     }
 
     /** The warehouse's steps look the order up at payment first. The warehouse was down before the restart, or only slow. */

@@ -48,6 +48,7 @@ public final class Dispatcher {
     private final Caller caller;
     private final List<LedgerSource> ledgers;
     private final OutageTimer outage;
+    private final OutageElsewhere elsewhere;
     private final CatchUp catchUp;
     private final VerdictHandover handover;
     private final InheritedVerdicts inherited;
@@ -80,6 +81,7 @@ public final class Dispatcher {
         this.inherited = inherited;
         this.handover = new VerdictHandover(store.world().loop(), router, store.id());
         this.outage = new OutageTimer(store, outlet);
+        this.elsewhere = new OutageElsewhere(store, ledgers);
         this.catchUp = new CatchUp(store.world().loop().nanoTime());
         this.laterSteps = new LaterSteps(store);
         this.lateCalls = new LateCalls(store, outlet.provider());
@@ -113,6 +115,9 @@ public final class Dispatcher {
                 call,
                 new Place(0, store.header().nextTask()));
         task.outageMillis = outage.startMillis();
+        if (asksElsewhere(task)) {
+            elsewhere.add(task, outlet.retryBudget());
+        }
         if (polling || !arrivals.isEmpty() || !launch(task)) {
             arrivals.add(task);
             store.requestSeal();
@@ -144,9 +149,19 @@ public final class Dispatcher {
     /** Returns whether it has more to do at once. */
     public boolean upkeep() {
         outage.tick();
+        boolean asking = !ledgers.isEmpty()
+                && forward.queues.stream().map(TaskQueue::peek).anyMatch(task -> task != null && asksElsewhere(task));
+        elsewhere.tick(asking && !outage.isDown() && forward.circuit.heldFor().isZero());
+        if (outage.isDown()) {
+            elsewhere.forgetReports();
+        }
         // Calls that are held back, or whose look-ups fail at another provider, can't be the probes either.
         // Those that are paced may all be bad ones.
-        if (forward.isEmpty() || laterSteps.mayHoldBack() || failingElsewhere || outage.isPacing()) {
+        if (forward.isEmpty()
+                || laterSteps.mayHoldBack()
+                || failingElsewhere
+                || (asking && LookUp.isHeldBack(ledgers))
+                || outage.isPacing()) {
             outage.ping();
         }
         pollWhileWaiting();
@@ -156,6 +171,7 @@ public final class Dispatcher {
                 outlet.retryBudget());
         for (TaskQueue queue : forward.queues) {
             more |= giveUpWaiting(queue);
+            more |= elsewhere.report(queue, this::reportElsewhere);
         }
         return more;
     }
@@ -319,7 +335,7 @@ public final class Dispatcher {
         task.error = error;
         long wait = Backoff.of(task.subject.key()).nextAttemptAt(failing) - failing;
         if (wasSpent(task, tookMillis)) {
-            if (!abandon(task)) {
+            if (!abandon(task, false)) {
                 retryIn(task, wait);
             }
         } else if (isForward(task.call)) {
@@ -342,11 +358,23 @@ public final class Dispatcher {
         failingElsewhere = true;
         task.failingSince = store.elapsedMillis() - failingMillis(task);
         task.error = error;
-        if (!wasSpent(task, 0) || !abandon(task)) {
-            Duration failing = Duration.ofMillis(failingMillis(task));
-            store.attempt(tx -> caller.onDelayedElsewhere(tx, task.subject, task.call, failing, POSTPONEMENT));
+        if (!wasSpent(task, 0) || !abandon(task, true)) {
+            reportElsewhere(task);
             postpone(task);
         }
+    }
+
+    private void reportElsewhere(Task task) {
+        if (asksElsewhere(task)) {
+            Duration failing = Duration.ofMillis(failingMillis(task));
+            store.attempt(tx -> caller.onDelayedElsewhere(
+                    tx, store.slots().current(task.subject), task.call, failing, POSTPONEMENT));
+        }
+    }
+
+    /** Whether to capture or undo depends only on what the call's own provider has done. */
+    private boolean asksElsewhere(Task task) {
+        return isForward(task.call) && needsReconciling(task);
     }
 
     void answeredElsewhere() {
@@ -367,11 +395,11 @@ public final class Dispatcher {
         return park(task, tx -> caller.onExpired(tx, store.slots().current(task.subject), task.call)) == null;
     }
 
-    private boolean abandon(Task task) {
+    private boolean abandon(Task task, boolean failedElsewhere) {
         String error = task.error.isEmpty() ? "not tried: the provider was down throughout" : task.error;
         return park(task, tx -> {
                     Slot subject = store.slots().current(task.subject);
-                    if (failingElsewhere && needsReconciling(task)) {
+                    if (failedElsewhere) {
                         caller.onAbandonedElsewhere(tx, subject, task.call, error);
                     } else {
                         caller.onAbandoned(tx, subject, task.call, error);
@@ -536,11 +564,13 @@ public final class Dispatcher {
         }
         Optional<Duration> hopeless =
                 forward.circuit.lastFoundHopeless().filter(_ -> queue.lane() == Lane.RETRY || outage.isDown());
-        Optional<Duration> hopelessElsewhere = failingElsewhere ? LookUp.lastFoundHopeless(ledgers) : Optional.empty();
+        Optional<Duration> hopelessElsewhere =
+                failingElsewhere || elsewhere.isFailing() ? LookUp.lastFoundHopeless(ledgers) : Optional.empty();
+        Predicate<Task> overElsewhere = task -> hopelessElsewhere.isPresent()
+                && needsReconciling(task)
+                && wasSpent(task, hopelessElsewhere.get().toMillis());
         Predicate<Task> over = task -> hasExpired(task)
-                || (hopelessElsewhere.isPresent()
-                        && needsReconciling(task)
-                        && wasSpent(task, hopelessElsewhere.get().toMillis()))
+                || overElsewhere.test(task)
                 || (hopeless.isPresent() && wasSpent(task, hopeless.get().toMillis()));
         List<Task> overdue = new ArrayList<>(queue.waiting(over, ABANDONS_AT_A_TIME));
         if (!queue.lane().isFirstAttempt() && (hopeless.isPresent() || hopelessElsewhere.isPresent())) {
@@ -549,7 +579,8 @@ public final class Dispatcher {
         }
         boolean any = false;
         for (Task task : overdue) {
-            if (store.backpressure().hasRoom() && (hasExpired(task) ? expire(task) : abandon(task))) {
+            if (store.backpressure().hasRoom()
+                    && (hasExpired(task) ? expire(task) : abandon(task, overElsewhere.test(task)))) {
                 queue.remove(task);
                 any = true;
             }
@@ -575,7 +606,9 @@ public final class Dispatcher {
                 0,
                 task.failingSince != Task.NOT_FAILING
                         ? store.elapsedMillis() - task.failingSince
-                        : outage.spentMillis() - task.outageMillis);
+                        : outage.spentMillis()
+                                - task.outageMillis
+                                + (asksElsewhere(task) ? elsewhere.waitedMillis(task) : 0));
     }
 
     private boolean isForward(Call call) {
@@ -599,10 +632,7 @@ public final class Dispatcher {
                 || (isForward(call) && !(outage.allowsCall() && laterSteps.admit(task, forwardBytesInFlight)))) {
             return null;
         }
-        // Whether to capture or undo depends only on what this provider has done.
-        LookUp lookUp = isForward(call) && needsReconciling(task)
-                ? LookUp.tryAcquire(ledgers, lane, task.throttles)
-                : LookUp.NOWHERE;
+        LookUp lookUp = asksElsewhere(task) ? LookUp.tryAcquire(ledgers, lane, task.throttles) : LookUp.NOWHERE;
         if (lookUp == null) {
             return null;
         }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider.Answer;
@@ -41,16 +42,30 @@ final class LookUp {
 
     /** See {@link Gate.Circuit#lastFoundHopeless}. */
     static Optional<Duration> lastFoundHopeless(List<LedgerSource> sources) {
-        return sources.stream()
-                .flatMap(source -> source.gate().circuit(OPERATION).lastFoundHopeless().stream())
+        return circuitsOf(sources)
+                .flatMap(circuit -> circuit.lastFoundHopeless().stream())
                 .findFirst();
+    }
+
+    static boolean isDown(List<LedgerSource> sources) {
+        return circuitsOf(sources).anyMatch(Gate.Circuit::isDown);
+    }
+
+    /** See {@link Gate.Circuit#heldFor}. */
+    static Duration heldFor(List<LedgerSource> sources) {
+        return circuitsOf(sources)
+                .map(Gate.Circuit::heldFor)
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO);
     }
 
     /** Whether one of the gates holds look-ups back since its provider doesn't answer. */
     static boolean isHeldBack(List<LedgerSource> sources) {
-        return sources.stream()
-                .map(source -> source.gate().circuit(OPERATION))
-                .anyMatch(circuit -> circuit.isDown() || !circuit.heldFor().isZero());
+        return isDown(sources) || !heldFor(sources).isZero();
+    }
+
+    private static Stream<Gate.Circuit> circuitsOf(List<LedgerSource> sources) {
+        return sources.stream().map(source -> source.gate().circuit(OPERATION));
     }
 
     /** Gives back the permits that have not been used. */
