@@ -129,10 +129,15 @@ public final class AdaptiveGate implements Gate {
                     || room.isFilledBy(traits, now);
         }
 
-        /** Only a real call can show that an order's last try would have been hopeless, so a hastened probe is never a check. */
+        /** Only a real call can show that an order's last try would have been hopeless, so a check goes beside a hastened probe. */
         private boolean tryProbe(Lane lane, long now) {
-            boolean mayCheck = !prober.isHastened() && silence.canBeExcused() && silence.holds(Lane.FIRST, now);
-            return prober.tryProbe(lane, now) && !(mayCheck && health.takesProbe(now));
+            boolean hastened = prober.isHastened();
+            boolean mayCheck = silence.canBeExcused() && silence.holds(Lane.FIRST, now);
+            if (!prober.tryProbe(lane, now)) {
+                return false;
+            }
+            boolean checked = mayCheck && health.takesProbe(now);
+            return hastened || !checked;
         }
 
         private void passedCheck(long now) {

@@ -54,6 +54,23 @@ class OutageTest {
         assertThat(model.run(3).downCount(Op.AUTHORIZE)).isZero();
     }
 
+    /** In an outage that outlasts the retry budget, some order's budget is always spent. The probes here are all of bad orders. */
+    @Test
+    void endsByItsHealthCheckWhileProbesAreHastened() {
+        Model model = Model.payment(3, 30).run(3);
+        model.provider.faults = (_, _) -> Fault.REFUSE;
+        assertThat(model.run(20).downCount(Op.AUTHORIZE)).isEqualTo(3);
+
+        model.provider.faults = (_, luck) -> luck < 0.99 ? Fault.REFUSE : Fault.NONE;
+        model.runUntil(
+                () -> {
+                    model.stations(Op.AUTHORIZE).forEach(station -> station.circuit.hastenProbe());
+                    return false;
+                },
+                5);
+        assertThat(model.downCount(Op.AUTHORIZE)).isZero();
+    }
+
     @Test
     void aSingleOrderKeepsToItsOwnBackOff() {
         Model model = Model.payment(3, 0);
