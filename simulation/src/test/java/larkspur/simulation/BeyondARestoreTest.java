@@ -127,6 +127,22 @@ class BeyondARestoreTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "after a restore, only payment might know of a decline",
+            withExceptions = AssertionError.class)
+    void anOrderThatGotStuckSinceARestartCanBeCancelledWhilePaymentIsDown() {
+        assertThat(cancellationInOutage(Provider.PAYMENT, 1)).isEqualTo(202);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "after a restore, only the warehouse might know of a booking",
+            withExceptions = AssertionError.class)
+    void andOneWithAHoldWhileTheWarehouseIsDown() {
+        assertThat(cancellationInOutage(Provider.WAREHOUSE, 20)).isEqualTo(202);
+    }
+
+    @Test
     @ExpectedToFail(value = "no provider can tell that it was replayed", withExceptions = AssertionError.class)
     void anOrderThatWasStuckOnABookingInDoubtIsConfirmedAgain() {
         String status = outcome(SMALL, shop -> {
@@ -325,6 +341,19 @@ class BeyondARestoreTest {
         restore(shop, copy);
         shop.idle(20);
         return shop.read(stuck).getStatus();
+    }
+
+    /** Returns the status of the answer to a stuck order's cancellation, after all nodes have restarted this far into an outage. */
+    private static int cancellationInOutage(Provider down, int seconds) {
+        return outcome(SMALL, shop -> {
+            shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
+            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            shop.idle(seconds);
+            shop.world.fleet.restartAll();
+            shop.awaitNodes();
+            awaitStuck(shop, order);
+            return shop.intervene("cancel", order).getHttpStatus();
+        });
     }
 
     private static SeenOrder stuckAtPayment(Shop shop) {
