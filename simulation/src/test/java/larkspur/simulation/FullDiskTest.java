@@ -22,6 +22,7 @@ import larkspur.replication.Limits;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 import larkspur.simulators.Provider;
+import larkspur.simulators.v1.Call;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
 import larkspur.testkit.SimulatedDisk;
@@ -30,6 +31,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog of large orders on disks that have less room than finishing it writes, with the real engine's files and merges. */
 class FullDiskTest {
@@ -187,14 +189,71 @@ class FullDiskTest {
         });
     }
 
+    /** Stuck orders have used up the room, so one order goes ahead to see whether the warehouse is back. */
+    @Test
+    void oneBadOrderThatGoesAheadHoldsUpNoOther() {
+        assertThat(soundOrdersHeldUpByBadScouts()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells that order's failures from an outage", withExceptions = AssertionError.class)
+    void norWithoutAHealthCheck() {
+        healthChecks = false;
+        assertThat(soundOrdersHeldUpByBadScouts()).isZero();
+    }
+
+    private long soundOrdersHeldUpByBadScouts() {
+        return BeyondARestoreTest.outcome(plan(NODES.size(), Duration.ofMinutes(2)), realEngine, shop -> {
+            shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
+            placeBacklog(
+                    shop,
+                    order -> order.getPlaceBuilder()
+                            .getContentsBuilder()
+                            .getLinesBuilder(0)
+                            .setSku(ownSku(order.getCustomer())));
+            refuseAtTheWarehouseOnAShortDisk(shop);
+            shop.idle(140);
+            int before = authorizations(shop).size();
+            shop.idle(25);
+            List<String> faults = authorizations(shop).stream()
+                    .skip(before)
+                    .map(call -> "{'fault':'refuse','match':'" + ownSku(call.getCustomer()) + "'}")
+                    .toList();
+            assertThat(faults).hasSizeBetween(1, 6);
+            shop.world.providers.put(Provider.WAREHOUSE, "faults", faults.toString());
+            shop.idle(45);
+            long heldUp = shop.backlog("moving") - faults.size();
+            shop.heal();
+            shop.idle(90);
+            shop.post("/v1/replays", "{}");
+            shop.idle(30);
+            awaitSettled(shop);
+            return heldUp;
+        });
+    }
+
+    private static void refuseAtTheWarehouseOnAShortDisk(Shop shop) {
+        NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 4));
+        shop.idle(2);
+        shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse'}]");
+        shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':null}");
+    }
+
+    private static String ownSku(String customer) {
+        return "OWN-" + customer + "-";
+    }
+
+    private static List<Call> authorizations(Shop shop) {
+        return shop.world.providers.calls().stream()
+                .filter(call -> call.getExecuted() && call.getOperation().equals("authorize"))
+                .toList();
+    }
+
     private void afterALongOutage(Consumer<Shop> beforeTheReplay) {
         Shop.run(plan(NODES.size(), Duration.ofSeconds(2)), realEngine, shop -> {
             shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':1}");
             placeBacklog(shop, _ -> {});
-            NODES.forEach(node -> leaveFree(shop, node, disk(shop, node).usedBytes() / 4));
-            shop.idle(2);
-            shop.world.providers.put(Provider.WAREHOUSE, "faults", "[{'fault':'refuse'}]");
-            shop.world.providers.put(Provider.PAYMENT, "settings", "{'capacity':null}");
+            refuseAtTheWarehouseOnAShortDisk(shop);
             shop.idle(120);
             shop.heal();
             beforeTheReplay.accept(shop);

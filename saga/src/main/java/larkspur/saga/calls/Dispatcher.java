@@ -38,9 +38,6 @@ public final class Dispatcher {
     /** As long as the first back-off. */
     private static final Duration POSTPONEMENT = Duration.ofSeconds(1);
 
-    /** After a call was parked. The next may be parked too, and a short retry budget would soon fill a short disk with them. */
-    private static final long SCOUT_PAUSE_MILLIS = 30_000;
-
     private record Permits(Gate.Permit call, LookUp lookUp) {}
 
     private final ServiceStore store;
@@ -58,13 +55,13 @@ public final class Dispatcher {
 
     private final Lanes forward;
     private final LaterSteps laterSteps;
+    private final Scouting scouting;
     private final LateCalls lateCalls;
     private final List<Task> arrivals = new ArrayList<>();
     private final long beganMillis;
     private boolean polling;
     private long forwardBytesInFlight;
     private long parkedBytes;
-    private long scoutAtMillis;
     private boolean failingElsewhere;
 
     public Dispatcher(
@@ -84,6 +81,7 @@ public final class Dispatcher {
         this.elsewhere = new OutageElsewhere(store, ledgers);
         this.catchUp = new CatchUp(store.world().loop().nanoTime());
         this.laterSteps = new LaterSteps(store);
+        this.scouting = new Scouting(store, outlet);
         this.lateCalls = new LateCalls(store, outlet.provider());
         caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, operation)));
         this.forward = new Lanes(store, outlet, caller.forwardOperation());
@@ -115,6 +113,9 @@ public final class Dispatcher {
                 call,
                 new Place(0, store.header().nextTask()));
         task.outageMillis = outage.startMillis();
+        if (isForward(call)) {
+            scouting.arrived();
+        }
         if (asksElsewhere(task)) {
             elsewhere.add(task, outlet.retryBudget());
         }
@@ -193,10 +194,7 @@ public final class Dispatcher {
 
     /** Whether only a new call can show if its forward operation works, and it is time for one. */
     boolean wantsAScout() {
-        return forwardBytesInFlight == 0
-                && arrivals.isEmpty()
-                && forward.isEmpty()
-                && store.elapsedMillis() >= scoutAtMillis;
+        return scouting.wantsOne(forwardBytesInFlight == 0 && arrivals.isEmpty() && forward.isEmpty());
     }
 
     /** Has the service park the task's call, which keeps its room. Returns what the rule threw, or null. */
@@ -205,15 +203,18 @@ public final class Dispatcher {
         RuntimeException failure = store.attempt(rule);
         if (failure == null && isForward(task.call)) {
             parkedBytes += task.bytes();
-            scoutAtMillis = store.elapsedMillis() + SCOUT_PAUSE_MILLIS;
+            scouting.parked();
         }
         return failure;
     }
 
     void decided(Task task) {
         lanesOf(task.call).blockedKeys.decided();
-        // Nothing says when a parked call is gone, so each verdict makes up for one.
-        parkedBytes = Math.max(0, parkedBytes - (isForward(task.call) ? task.bytes() : 0));
+        if (isForward(task.call)) {
+            // Nothing says when a parked call is gone, so each verdict makes up for one.
+            parkedBytes = Math.max(0, parkedBytes - task.bytes());
+            scouting.decided();
+        }
     }
 
     /** By how much its forward calls, whether they wait, are in flight or are parked, have grown in this term. */
@@ -333,6 +334,9 @@ public final class Dispatcher {
                 task.failingSince != Task.NOT_FAILING ? failingMillis(task) : Math.max(failingMillis(task), tookMillis);
         task.failingSince = store.elapsedMillis() - failing;
         task.error = error;
+        if (isForward(task.call)) {
+            scouting.failed();
+        }
         long wait = Backoff.of(task.subject.key()).nextAttemptAt(failing) - failing;
         if (wasSpent(task, tookMillis)) {
             if (!abandon(task, false)) {
