@@ -10,7 +10,7 @@
 
 **A wrong turn.** At first a verdict ended this until the bad order failed again. The simulation passed, but on real processes it takes many verdicts to win the allowance back, and 7 orders settled in 44 s.
 
-**Test.** `FullDiskTest.oneBadOrderThatGoesAheadHoldsUpNoOther`, in which 225 orders stood still before.
+**Test.** `FullDiskTest.oneBadOrderThatGoesAheadHoldsUpNoOther`, in which 225 orders stood still before. In the tester's script the orders began to settle after 6 s, in one run.
 
 **Cost.** On a short disk, up to one health check a second for each step of a shard whose calls fail. If those checks pass, each shard lets up to about ten more bad orders through in the first quarter of an hour.
 
