@@ -11,3 +11,6 @@
 **Test.** `MishapsTest.aNodeThatTheDirectoryStillHearsIsNotDeclaredGone`.
 
 **Cost.** `gone` takes up to 3 s longer just after the node's death, or after the directory has elected a leader.
+
+**Still open.** A model tester of this fix cut the link between the live node and the directory's leader, and asked that leader. Both witnesses are then one node, and `gone` was granted in 2 of 2 runs on real processes.
+The other survivors would have to say whether they hear the node. That has not been tried, for want of time. `MembersTest.aNodeThatOnlyTheDirectorysLeaderCannotReach…` is expected to fail.

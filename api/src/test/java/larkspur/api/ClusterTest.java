@@ -12,6 +12,7 @@ import larkspur.intake.v1.Reply;
 import larkspur.platform.Buckets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ClusterTest {
@@ -101,6 +102,16 @@ class ClusterTest {
             }
         }
         assertThat(bucket).isEqualTo(Buckets.COUNT);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks only at the node's own replicas", withExceptions = AssertionError.class)
+    void isNotReadyWhileARepairHasLeftAGroupWithTwoVoters() {
+        rig.cluster.reports.put(0, READY);
+        rig.cluster.states.add(Topology.State.ACTIVE);
+        rig.cluster.groups.add(new Topology.Group("stock", 0, List.of(1, 2, 3), List.of(1, 2), List.of(3), true));
+
+        assertThat(rig.get("/readyz").status()).isEqualTo(503);
     }
 
     @Test

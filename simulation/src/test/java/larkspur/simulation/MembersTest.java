@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import larkspur.api.Topology;
+import larkspur.directory.Directory;
 import larkspur.directory.v1.Seat;
 import larkspur.load.v1.Exchange;
 import larkspur.testkit.SimulatedCluster;
@@ -19,6 +20,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an operator is told about nodes that come and go. */
 class MembersTest {
@@ -40,6 +42,27 @@ class MembersTest {
                         result -> statuses.add(((HttpResponse) result).status()));
         shop.world.simulation.runUntil(() -> !statuses.isEmpty(), Duration.ofSeconds(20));
         return statuses.getFirst();
+    }
+
+    @Test
+    @ExpectedToFail(value = "that leader is then both witnesses", withExceptions = AssertionError.class)
+    void aNodeThatOnlyTheDirectorysLeaderCannotReachIsNotDeclaredGoneThroughIt() {
+        Shop.run(shop -> {
+            shop.idle(10);
+            int leader = shop.world
+                    .fleet
+                    .cluster()
+                    .stores(0)
+                    .leadership(Directory.GROUP)
+                    .node();
+            int alive = (leader + 2) % 3;
+            shop.world.simulation.network().cut(leader, alive);
+            shop.world.simulation.network().cut(alive, leader);
+            shop.idle(8);
+
+            assertThat(gone(shop, leader, alive)).isInstanceOf(Topology.Refused.class);
+            shop.world.simulation.network().heal();
+        });
     }
 
     @Test
