@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.News;
@@ -18,6 +19,7 @@ import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What seeds of the whole cluster's simulation once broke. */
 class MishapsTest {
@@ -186,6 +188,19 @@ class MishapsTest {
         town.run(3);
         town.cluster.start(3);
         town.awaitSettledOn(2, 3, 4);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the targets keep the lost node", withExceptions = AssertionError.class)
+    void aDeathDuringADrainWithNoSpareNodeLeavesTheOthersReady() {
+        Town town = new Town(1, 4, 12);
+        town.awaitSettledOn(0, 1, 2, 3);
+        DirectoryTest.drain(town, 0, 3);
+        town.cluster.kill(1);
+        town.run(60);
+
+        assertThat(Stream.of(0, 2).flatMap(node -> town.cluster.stores(node).status().stream()))
+                .allMatch(Stores.ReplicaStatus::ready);
     }
 
     @Test
