@@ -9,9 +9,10 @@ Reads with `after_version` and `wait=60s` on all three nodes answered only after
 
 **Wrong guess.** The first test used an order whose hold was gone. That is settled, and late news leaves its version alone.
 
-**Fix.** Such a wait asks its shard again every second. If the order is back it becomes an ordinary wait. The archive is read again only if the shard names another index.
+**Tried, and undone.** In 52ff3e7d such a wait asked its shard again every second, and read the archive again if the shard named another index. That happens whenever any order of the shard is archived.
+An independent model tester then saw 73,000 and 80,000 of 90,000 waits end early with 503, where none had before, and a node's CPU rise from 22% to over 120%. That is plain use, and the first bug needs two refused undos, so the fix was undone.
 To wait at the shard, the request would have had to say what the archive holds, which is a change of protocol.
 
-**Tests.** `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt`, and `aWaitOnAnArchivedOrderThatStaysAsItIsLastsItsTime`.
+**Tests.** `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` is expected to fail. `aWaitOnAnArchivedOrderThatStaysAsItIsLastsItsTime` passes.
 
-**Cost.** One read of the shard a second for each such wait, and the answer comes up to a second after the change. Like any other wait, it now ends with 503 if its shard stops answering, and also if it needs the archive again and that is down.
+**Still open.** A better try would share one look among the waits on an order, and go on waiting if a read of the archive is refused.

@@ -5,14 +5,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import larkspur.intake.archive.Recalled;
 import larkspur.intake.orders.PageRoom;
 import larkspur.intake.v1.Copy;
-import larkspur.intake.v1.Lookup;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -41,14 +39,6 @@ public final class Archive {
      * @param usable whether the node finds the cluster's label in its vault, and another node has too
      */
     public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
-
-    /**
-     * A request to a shard.
-     *
-     * @param waitUntilNanos until when a read may wait for a change
-     * @param again sends it once more, with this long to wait, and passes a reply on. A failure goes straight to the caller
-     */
-    public record Asked(int shard, Request request, long waitUntilNanos, BiConsumer<Duration, Consumer<Reply>> again) {}
 
     private final Waits waits;
     private final MemoryBudget budget;
@@ -107,9 +97,12 @@ public final class Archive {
         return status.get();
     }
 
-    /** Passes on a reply that has a look-up, with what it needs from the archive. */
-    public void complete(Asked asked, Reply reply, Consumer<Reply> then) {
-        Request request = asked.request();
+    /**
+     * Passes on a reply that has a look-up, with what it needs from the archive.
+     *
+     * @param waitUntilNanos until when a read may wait for a change
+     */
+    public void complete(int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
         Optional<Reply> withoutIt = Recalled.beginning(request, reply, List.of());
         if (reader == null) {
             reads.complain("the cluster has an archive, and this node was started without --archive");
@@ -129,7 +122,7 @@ public final class Archive {
             then.accept(withoutIt.orElse(UNAVAILABLE));
             return;
         }
-        reader.find(asked.shard(), reply.getLookup(), withoutIt.isEmpty(), found -> {
+        reader.find(shard, reply.getLookup(), withoutIt.isEmpty(), found -> {
             budget.release(customer, mostBytes);
             List<Copy> copies = found.copies();
             if (!rate.charge(
@@ -142,31 +135,16 @@ public final class Archive {
                     : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE);
             if (answer.hasOrder()
                     && answer.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
-                awaitChange(asked, reply.getLookup(), answer, then);
+                waits.hold(
+                        customer,
+                        answer.getSerializedSize(),
+                        waitUntilNanos,
+                        () -> then.accept(answer),
+                        () -> then.accept(UNAVAILABLE));
             } else {
                 then.accept(answer);
             }
         });
-    }
-
-    /** The files don't change, so the archive is read again only if the shard names others. */
-    private void awaitChange(Asked asked, Lookup lookup, Reply answer, Consumer<Reply> then) {
-        Consumer<Reply> takeUp = reply -> {
-            if (!reply.hasLookup()) {
-                then.accept(reply);
-            } else if (reply.getLookup().getSlicesList().equals(lookup.getSlicesList())) {
-                awaitChange(asked, lookup, answer, then);
-            } else {
-                complete(asked, reply, then);
-            }
-        };
-        waits.hold(
-                Recalled.customerOf(asked.request()),
-                answer.getSerializedSize() + lookup.getSerializedSize(),
-                asked.waitUntilNanos(),
-                () -> then.accept(answer),
-                left -> asked.again().accept(left, takeUp),
-                () -> then.accept(UNAVAILABLE));
     }
 
     /** Answers the reads that wait for an archived order to change, and lets no more wait. */

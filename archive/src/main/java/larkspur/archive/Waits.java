@@ -4,14 +4,11 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 
-/** Reads that wait for an archived order to change. Only late news does that, and may do it on another node, so each looks again every second. */
+/** Reads that wait for an archived order to change. It won't, but a client that was told so at once would ask again at once, for ever. */
 final class Waits {
-    private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
-
     private final Loop loop;
     private final MemoryBudget budget;
     private final Set<Wait> waits = new LinkedHashSet<>();
@@ -22,23 +19,14 @@ final class Waits {
         this.budget = budget;
     }
 
-    /**
-     * Runs one of the three: the answer at that time, the next look with the time that is left, or the refusal now if the customer
-     * has no room to keep the answer.
-     */
-    void hold(String customer, int bytes, long untilNanos, Runnable answer, Consumer<Duration> look, Runnable refusal) {
+    /** Runs one of the two: the answer at that time, or the refusal now if the customer has no room to keep it. */
+    void hold(String customer, int bytes, long untilNanos, Runnable answer, Runnable refusal) {
         if (ended) {
             answer.run();
         } else if (budget.tryHoldForLong(customer, bytes)) {
-            long pauseNanos = Math.clamp(untilNanos - loop.nanoTime(), 0, BETWEEN_LOOKS.toNanos());
-            waits.add(new Wait(Duration.ofNanos(pauseNanos), () -> {
+            waits.add(new Wait(Duration.ofNanos(Math.max(0, untilNanos - loop.nanoTime())), () -> {
                 budget.release(customer, bytes);
-                long leftNanos = untilNanos - loop.nanoTime();
-                if (ended || leftNanos <= 0) {
-                    answer.run();
-                } else {
-                    look.accept(Duration.ofNanos(leftNanos));
-                }
+                answer.run();
             }));
         } else {
             refusal.run();
@@ -51,18 +39,18 @@ final class Waits {
     }
 
     private final class Wait {
-        private final Runnable then;
+        private final Runnable answer;
         private final Loop.Timer timer;
 
-        Wait(Duration length, Runnable then) {
-            this.then = then;
+        Wait(Duration length, Runnable answer) {
+            this.answer = answer;
             this.timer = loop.schedule(length, this::finish);
         }
 
         void finish() {
             timer.cancel();
             waits.remove(this);
-            then.run();
+            answer.run();
         }
     }
 }

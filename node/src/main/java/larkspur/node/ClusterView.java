@@ -52,11 +52,6 @@ record ClusterView(
     @Override
     public void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
         long waitUntilNanos = wait.isZero() ? 0 : loop.nanoTime() + wait.toNanos();
-        Consumer<Requests.Failure> onFailure = failure -> callback.accept(
-                switch (failure) {
-                    case OVERLOADED -> Undecided.OVERLOADED;
-                    case UNAVAILABLE -> Undecided.UNAVAILABLE;
-                });
         intake.ask(
                 shard,
                 request,
@@ -64,17 +59,18 @@ record ClusterView(
                 abandoned,
                 reply -> {
                     if (reply.hasLookup()) {
-                        Archive.Asked asked = new Archive.Asked(
-                                shard,
-                                request,
-                                wait.isZero() ? loop.nanoTime() : waitUntilNanos,
-                                (left, onReply) -> intake.ask(shard, request, left, abandoned, onReply, onFailure));
-                        archive.complete(asked, reply, whole -> callback.accept(new Answered(whole)));
+                        long untilNanos = wait.isZero() ? loop.nanoTime() : waitUntilNanos;
+                        archive.complete(
+                                shard, request, untilNanos, reply, whole -> callback.accept(new Answered(whole)));
                     } else {
                         callback.accept(new Answered(reply));
                     }
                 },
-                onFailure);
+                failure -> callback.accept(
+                        switch (failure) {
+                            case OVERLOADED -> Undecided.OVERLOADED;
+                            case UNAVAILABLE -> Undecided.UNAVAILABLE;
+                        }));
     }
 
     @Override
