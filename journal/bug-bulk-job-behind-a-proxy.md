@@ -9,6 +9,8 @@
 **Fix.** A 502 or 504 is repeated under the same `Idempotency-Key`, as a 503 is. If the command fails after any try whose answer was lost, it says that the job may be running, or that the request may have been carried out.
 On real processes one 504 then gave one job and exit code 0, and 504s to the end gave one job and the warning.
 
+**The fix was short.** An independent model tester had a node answer 503 and then stop. The command said only that no node answers, while its job cancelled orders. A node's own 503 now counts as doubt too.
+
 **Test.** `ApiTest`.
 
 **Cost.** A command behind a proxy that has no node takes 15 s to fail.

@@ -11,3 +11,5 @@
 **Test.** `IdentityTest.aWordThatCameAfterAHoldBeginsNoneAndEndsNoLaterOne`.
 
 **Cost.** A `release` that is made before the node's start, on a folder that is not yet on hold, no longer counts. A node that needs a new hold still halts while root's folder is there, and names it.
+
+**A second find.** An independent model tester ran the new step as root under umask 027. The node could not list the folder in order to delete it, and halted once. The runbook now gives the folder's mode.

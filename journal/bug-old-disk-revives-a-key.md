@@ -18,7 +18,7 @@ Test: `ApplicantTest.andKeepsThoseThoughAnOldDiskSawThemReplaced`.
 **That fix made another**, which a model tester found too. If a founder's clock went back between two settings, an old disk's revoked key spread to any node that had not seen that. On real processes, with the founders'
 clocks a day ahead at first, a node with a new disk accepted the revoked key and refused the current one.
 
-Only a founder knows of every change. So it now keeps its keys in the file `keys`, and hands on a checksum of each that it has dropped, the latest 64 (`RevokedKeys`). No node takes settings with such a key from a peer, whatever their time.
+Only a founder knows of every change. So it now keeps its keys in the file `revoked-keys`, and hands on a checksum of each that it has dropped, the latest 64 (`RevokedKeys`). No node takes settings with such a key from a peer, whatever their time.
 The same run then left that node with the current key. Test: `ApplicantTest.anOldDiskLosesToANodeThatJoinedAfterTheFoundersClockWentBack`, and the four after it.
 
 Such a note doesn't make the old disk take the other's settings. One founder that was once started with a mistyped key has a note against the right one, and that would then spread the mistyped key with no clock at fault.
@@ -32,3 +32,5 @@ A node on an old disk that starts while no other answers has only its old keys, 
 A founder has one more small file, in the format of `welcome`. Where a note and the time disagree, each node keeps its own settings until a founder answers.
 
 **Still open.** So after a clock went back, the old disk itself may keep its keys until then: `ApplicantTest.andTakesThatNodesKeys` is expected to fail. Settings that differ in no revoked key still go by the time.
+An independent model tester showed that a node which joins on an empty folder takes the first member's keys, and so the old disk's revoked one (2 of 2 runs). That has no test of its own.
+The same tester found that the file's first name, `keys`, overwrote an operator's own file, so it is now `revoked-keys`.

@@ -61,7 +61,7 @@ final class Api {
         return post(path, body, "The request may have been carried out all the same");
     }
 
-    /** @param doubt is added to a failure if a try may have reached a node, and that node's answer was lost */
+    /** @param doubt is added to a failure if a try may have reached a node, and brought no decision back */
     JsonNode post(String path, String body, String doubt) throws InterruptedException {
         var answerLost = new AtomicBoolean();
         try {
@@ -94,7 +94,8 @@ final class Api {
                     var request = request(method, URI.create(node + path), body, TIMEOUT)
                             .header("Idempotency-Key", idempotencyKey);
                     var answer = trust.blockingClient().send(authorized(request), BodyHandlers.ofString());
-                    if (answer.statusCode() >= 500 && !isProblem(json(answer))) {
+                    if (UNDECIDED.contains(answer.statusCode())
+                            || (answer.statusCode() >= 500 && !isProblem(json(answer)))) {
                         answerLost.run();
                     }
                     if (!UNDECIDED.contains(answer.statusCode())) {

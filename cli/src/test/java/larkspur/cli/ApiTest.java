@@ -41,7 +41,7 @@ class ApiTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {HANG_UP, 500, 504})
+    @ValueSource(ints = {HANG_UP, 500, 503, 504})
     void aFailureAfterATryThatMayHaveArrivedSaysSo(int status) {
         assertThatThrownBy(() -> answering(status, 429).post(Job.CANCELLATIONS, "{}"))
                 .hasMessageContaining(DOUBT);
@@ -55,6 +55,14 @@ class ApiTest {
         assertThatThrownBy(() -> api.dryRun(Job.CANCELLATIONS, "{}")).hasMessageNotContaining(DOUBT);
     }
 
+    private static String bodyOf(int status) {
+        return switch (status) {
+            case 202 -> "{\"id\": \"cancel_1\"}";
+            case 503 -> "{\"code\": \"unavailable\", \"detail\": \"No decision\"}";
+            default -> "<html>";
+        };
+    }
+
     /** With these statuses, one for each try. */
     private Api answering(int... statuses) {
         proxy.createContext("/", exchange -> {
@@ -64,8 +72,7 @@ class ApiTest {
                 exchange.getRequestBody().readAllBytes();
                 if (status != HANG_UP) {
                     exchange.sendResponseHeaders(status, 0);
-                    exchange.getResponseBody()
-                            .write((status == 202 ? "{\"id\": \"cancel_1\"}" : "<html>").getBytes(UTF_8));
+                    exchange.getResponseBody().write(bodyOf(status).getBytes(UTF_8));
                 }
             }
         });

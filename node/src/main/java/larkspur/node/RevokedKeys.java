@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record RevokedKeys(Path dataDir, String secret) {
     private static final Logger LOG = LoggerFactory.getLogger(RevokedKeys.class);
-    private static final String FILE = "keys";
+    private static final String FILE = "revoked-keys";
 
     /**
      * Stores the keys of this start, and returns all notes, the latest first.

@@ -95,7 +95,7 @@ class FeedTest {
             shop.sell(1);
             shop.idle(12);
             assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
-                    .containsOnly("no broker has answered in 10 s");
+                    .containsOnly("a broker has not answered in 10 s");
 
             topic.hang = Duration.ZERO;
             assertThat(topic.differences(drain(shop))).isEmpty();
@@ -113,7 +113,7 @@ class FeedTest {
             shop.sell(1);
             shop.idle(15);
             assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
-                    .contains("no broker has answered in 10 s");
+                    .contains("a broker has not answered in 10 s");
 
             topic.readingHang = Duration.ZERO;
             assertThat(topic.differences(drain(shop))).isEmpty();
