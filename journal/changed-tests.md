@@ -293,3 +293,17 @@ A model that wrote none of them read the changes from e65bd46a to d05d1e97. Four
 | A letter that was taken before the copy could explain a forgotten hold | It must have been taken in the forgotten time |
 
 Two of 30,000 seeds from 9300000 failed at 92a7c9a5. Seed 9323335 showed [a bug](bug-replay-renews-its-own-hold.md), and 9327010 was [misjudged](bug-simulation-misjudges-five-seeds.md), as were four others.
+
+## From 8418f306 on
+
+A model that wrote none of these read the diffs, and ran nothing. It rejected none.
+
+| Change | Verdict | Why |
+|---|---|---|
+| Simulation: rest waits for look-ups (55507aed) | Accepted | The old rule restarted the nodes during a look-up that was within its time-out. One that never ends now fails |
+| Simulation: `charge: unknown` for what a surviving leader wrote and did not commit | Accepted, with a caveat | The manual allows it. The excuse also matches a stuck order, but `Honesty.denied` flags that by itself |
+| Simulation: the taking of a dead letter is dated by its commit | Accepted | A copy forgets uncommitted writes, and both sides are tested |
+| Simulation: a stand-in that is gone counts as a lost disk | Accepted, with a caveat | It restores the limit of one lost disk, so that double fault is no longer played |
+| Outside check, P15: `unknown` after most replicas restart (ccd0ba68) | Accepted, with a caveat | The manual promised that already. But four of the five faults name no victims, so on a larger cluster it is allowed on shards that restarted no majority. That was not narrowed |
+| `DeadLettersTest` starts its jobs under a key (23b13a9e) | Accepted | Resending without a key was the test's own error, and no assertion changed |
+| The undoing of two excuses in 8418f306 | Accepted | It asks for more |
