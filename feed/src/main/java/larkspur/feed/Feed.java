@@ -392,7 +392,8 @@ public final class Feed {
 
         private Loop.Timer complainOfSilence() {
             return loop.schedule(
-                    LONGEST_SILENCE, () -> complain("a broker has not answered in " + LONGEST_SILENCE.toSeconds() + " s"));
+                    LONGEST_SILENCE,
+                    () -> complain("a broker has not answered in " + LONGEST_SILENCE.toSeconds() + " s"));
         }
 
         private void complain(String cause) {
