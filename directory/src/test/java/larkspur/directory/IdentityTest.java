@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.replication.Stores;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -197,18 +198,19 @@ class IdentityTest {
 
     @Test
     void aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileAnotherFounderRuns() {
-        assertDrainedFounderReturnsWithout(List.of(2));
+        assertFounderHasReturned(restartDrainedFounderWithout(List.of(2)));
     }
 
     @Test
     @ExpectedToFail(
             value = "It knows only the founders, and the others can't tell it from another cluster's empty founder",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void andWhileNoOtherFounderRuns() {
-        assertDrainedFounderReturnsWithout(List.of(1, 2));
+        Town town = restartDrainedFounderWithout(List.of(1, 2));
+        KnownFailure.of(() -> assertFounderHasReturned(town));
     }
 
-    private static void assertDrainedFounderReturnsWithout(List<Integer> down) {
+    private static Town restartDrainedFounderWithout(List<Integer> down) {
         Town town = DirectoryTest.movedHouse(new Town(1, 3));
         town.run(15);
         down.forEach(town.cluster::kill);
@@ -217,6 +219,10 @@ class IdentityTest {
         town.cluster.start(0);
         town.leaversMustShowTheId = true;
         town.run(60);
+        return town;
+    }
+
+    private static void assertFounderHasReturned(Town town) {
         assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
         assertThat(town.directory(0).doubt()).isEmpty();
     }

@@ -1,14 +1,17 @@
 package larkspur.directory;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import larkspur.platform.StorageFailure;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NoRoomForTheMapTest {
     @Test
-    @ExpectedToFail(value = "it must save the map before it acts on it", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "it must save the map before it acts on it", withExceptions = KnownFailure.class)
     void aNodeWithoutAFreeByteOutlastsAChangeOfTheMap() {
         Town town = new Town(1, 3);
         town.idle = true;
@@ -16,10 +19,10 @@ class NoRoomForTheMapTest {
         SimulatedDisk disk = town.cluster.disk(2);
         disk.setCapacity(disk.usedBytes());
 
-        assertThatCode(() -> {
-                    town.join(0, 3);
-                    town.run(2);
-                })
-                .doesNotThrowAnyException();
+        Throwable stop = catchThrowableOfType(StorageFailure.class, () -> {
+            town.join(0, 3);
+            town.run(2);
+        });
+        KnownFailure.of(() -> assertThat(stop).isNull());
     }
 }

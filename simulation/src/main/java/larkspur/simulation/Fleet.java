@@ -109,7 +109,8 @@ final class Fleet {
         this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW);
         this.poison = new Poison(new Dice(simulation.newRandom()));
         this.leaders = new Leaders(plan, plant, poison, story, cues);
-        this.cluster = new SimulatedCluster(simulation, plan.storage(), this::planted, this::boot);
+        this.cluster =
+                new SimulatedCluster(simulation, simulation.network(), plan.storage(), this::planted, this::boot);
         MapFile.found(cluster.disk(0), "simulated");
         for (int node = 0; node < plan.zones().size(); node++) {
             add(node, NodeSettings.founder(settings, node, plan.zones().get(node)), News.getDefaultInstance());

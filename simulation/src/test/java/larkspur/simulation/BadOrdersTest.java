@@ -33,7 +33,7 @@ class BadOrdersTest {
     static final String BAD_TOKEN = "tok_bad";
 
     private static final String BAD_CUSTOMER = "customer-1";
-    private static final long AT_ONCE_MICROS = 500_000;
+    static final long AT_ONCE_MICROS = 500_000;
 
     static final Plant POOLED = new Plant() {
         @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import larkspur.load.v1.Exchange;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -23,7 +24,7 @@ class CrowdTest {
     @Test
     @ExpectedToFail(
             value = "An overloaded node turns a shopper's sixth try away as readily as a newcomer's first",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void aBystanderGetsADecisionWithinTheJavaClientsTries() {
         world.simulation.runFor(Duration.ofSeconds(5));
         world.fleet.setOverloaded(0, true);
@@ -44,7 +45,7 @@ class CrowdTest {
             crowdFor(2);
         }
 
-        assertThat(waiting).isEmpty();
+        KnownFailure.of(() -> assertThat(waiting).isEmpty());
     }
 
     private void crowdFor(int seconds) {

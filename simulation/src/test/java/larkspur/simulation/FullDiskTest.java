@@ -25,6 +25,7 @@ import larkspur.simulators.Provider;
 import larkspur.simulators.v1.Call;
 import larkspur.storage.Merges;
 import larkspur.storage.SortedEngine;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpResponse;
@@ -196,10 +197,11 @@ class FullDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells that order's failures from an outage", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "nothing tells that order's failures from an outage", withExceptions = KnownFailure.class)
     void norWithoutAHealthCheck() {
         healthChecks = false;
-        assertThat(soundOrdersHeldUpByBadScouts()).isZero();
+        long heldUp = soundOrdersHeldUpByBadScouts();
+        KnownFailure.of(() -> assertThat(heldUp).isZero());
     }
 
     private long soundOrdersHeldUpByBadScouts() {

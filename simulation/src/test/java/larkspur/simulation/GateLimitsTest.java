@@ -5,11 +5,14 @@ import static larkspur.simulation.BadOrdersTest.PLAN;
 import static larkspur.simulation.BadOrdersTest.assertChargedAtOnce;
 import static larkspur.simulation.BadOrdersTest.sell;
 import static larkspur.simulators.Provider.PAYMENT;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import larkspur.load.v1.Exchange;
+import larkspur.load.v1.SeenOrder;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -51,9 +54,9 @@ class GateLimitsTest {
     @Test
     @ExpectedToFail(
             value = "Only a customer, a card or an item tells a call that will hang from one that won't",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void hangingOrdersWithNothingInCommonLeaveConnectionsForTheOthers() {
-        Shop.run(PLAN, BadOrdersTest.POOLED, shop -> {
+        List<SeenOrder> orders = Shop.outcome(PLAN, BadOrdersTest.POOLED, shop -> {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'hang','match':'" + BAD_TOKEN + "'}]");
             List<Exchange> healthy = new ArrayList<>();
             for (int number = 0; number < 1000; number++) {
@@ -64,8 +67,12 @@ class GateLimitsTest {
                 shop.world.simulation.runFor(Duration.ofMillis(10));
             }
             shop.idle(1);
-            assertChargedAtOnce(shop, healthy);
+            List<SeenOrder> seen = shop.read(healthy);
             shop.heal();
+            return seen;
         });
+        KnownFailure.of(() -> assertThat(orders)
+                .allMatch(order -> order.getCharge().equals("charged")
+                        && order.getFinalMicros() - order.getAcceptedMicros() < BadOrdersTest.AT_ONCE_MICROS));
     }
 }

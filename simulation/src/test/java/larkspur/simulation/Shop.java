@@ -1,11 +1,13 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,6 +65,13 @@ final class Shop {
             shop.awaitNodes();
             script.accept(shop);
         }));
+    }
+
+    /** Returns what the script found, once every promise has been judged. */
+    static <T> T outcome(Plan plan, Plant plant, Function<Shop, T> script) {
+        List<T> outcome = new ArrayList<>();
+        run(plan, plant, shop -> outcome.add(script.apply(shop)));
+        return outcome.getFirst();
     }
 
     /** Three nodes and one shard, for a script with few orders. The closing audit lists each of the customers. */

@@ -40,6 +40,7 @@ public final class SimulatedCluster {
     public record Twin(SimulatedProcess process, Stores stores, SimulatedDisk disk) {}
 
     private final Simulation simulation;
+    private final SimulatedNetwork network;
     private final Limits limits;
     private final UnaryOperator<Machine> wrap;
     private final BiConsumer<SimulatedProcess, Stores> boot;
@@ -61,7 +62,18 @@ public final class SimulatedCluster {
             Limits limits,
             UnaryOperator<Machine> wrap,
             BiConsumer<SimulatedProcess, Stores> boot) {
+        this(simulation, simulation.network(), limits, wrap, boot);
+    }
+
+    /** @param network its own, if the simulation has another cluster */
+    public SimulatedCluster(
+            Simulation simulation,
+            SimulatedNetwork network,
+            Limits limits,
+            UnaryOperator<Machine> wrap,
+            BiConsumer<SimulatedProcess, Stores> boot) {
         this.wrap = wrap;
+        this.network = network;
         this.simulation = simulation;
         this.limits = limits;
         this.boot = boot;
@@ -92,7 +104,7 @@ public final class SimulatedCluster {
     }
 
     private void launch(int node) {
-        SimulatedProcess process = simulation.start(node);
+        SimulatedProcess process = simulation.start(node, network);
         SimulatedDisk disk = disk(node);
         disk.keepPower();
         Machine machine = new Machine(

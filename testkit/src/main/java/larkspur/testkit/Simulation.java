@@ -41,6 +41,11 @@ public final class Simulation {
         return network;
     }
 
+    /** The wires of a second cluster, whose nodes have the same numbers as the first's and never reach them. */
+    public SimulatedNetwork newNetwork() {
+        return new SimulatedNetwork(this, random.split());
+    }
+
     /** A loop outside every node, for clients and the test's own script. It tells the true time. */
     public Loop loop() {
         return loop;
@@ -53,9 +58,13 @@ public final class Simulation {
 
     /** Starts a process on a node. At most one of its earlier processes may still run. */
     public SimulatedProcess start(int node) {
+        return start(node, network);
+    }
+
+    SimulatedProcess start(int node, SimulatedNetwork wires) {
         // Each process counts from its own origin, as System.nanoTime does.
         return new SimulatedProcess(
-                node, new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)), network, () -> tickPeriod);
+                node, new SimulatedLoop(this, random.nextLong(-1L << 50, 1L << 50)), wires, () -> tickPeriod);
     }
 
     public void runFor(Duration time) {

@@ -66,7 +66,7 @@ class LostDiskTest {
     @Test
     @ExpectedToFail(
             value = "A replica that starts can't tell its disk from an old one, so it waits for every peer",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void aRestartOnASoundDiskWhileAPeerIsDownStopsNothing() {
         Office office = running(3, Office.TINY, 1);
         office.cluster.kill(C);
@@ -76,7 +76,7 @@ class LostDiskTest {
         office.run(1);
         int answers = office.answers();
         office.run(20);
-        assertThat(office.answers()).isGreaterThan(answers);
+        KnownFailure.of(() -> assertThat(office.answers()).isGreaterThan(answers));
     }
 
     @Test

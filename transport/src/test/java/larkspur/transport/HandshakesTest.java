@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import larkspur.testkit.KnownFailure;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -28,11 +29,12 @@ class HandshakesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a key is seen only after the handshake", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "a key is seen only after the handshake", withExceptions = KnownFailure.class)
     void norACallerAtItsOwnAddress() {
         flood(1000);
 
-        assertThat(handshakesBeforeOneFrom(FLOODER)).isLessThan(100);
+        var before = handshakesBeforeOneFrom(FLOODER);
+        KnownFailure.of(() -> assertThat(before).isLessThan(100));
     }
 
     private void flood(int connections) {
