@@ -65,10 +65,11 @@ public enum CallFormat implements Call.Format {
     @Override
     public Call load(Subject subject, StoredCall stored) {
         subject.learn(ByteString.EMPTY, stored.getTraceparent());
+        Operation operation = Operation.valueOf(stored.getOperation().toUpperCase(Locale.ROOT));
         return new Call(
-                Operation.valueOf(stored.getOperation().toUpperCase(Locale.ROOT)),
+                operation,
                 loadRequest(subject, stored.getRequest()),
-                keyOf(stored),
+                keyOf(stored, operation),
                 stored.getReplay(),
                 doubtOf(stored),
                 stored.getIncarnation(),
@@ -80,7 +81,7 @@ public enum CallFormat implements Call.Format {
         return new Call(
                 operation,
                 CallRequest.lost((Operation) operation),
-                keyOf(stored),
+                keyOf(stored, operation),
                 stored.getReplay(),
                 Call.Doubt.SENT,
                 0,
@@ -94,10 +95,12 @@ public enum CallFormat implements Call.Format {
         return stored.getInDoubt() ? Call.Doubt.SENT : Call.Doubt.NONE;
     }
 
-    private static CallKey keyOf(StoredCall stored) {
+    private static CallKey keyOf(StoredCall stored, Call.Operation operation) {
+        String series =
+                CallKey.parse(stored.getKey(), stored.getReference(), operation).series();
         return stored.getKey().isEmpty()
                 ? CallKey.after(stored.getTries())
-                : new CallKey(stored.getTries(), stored.getKey());
+                : new CallKey(series, stored.getTries(), stored.getKey());
     }
 
     public static ByteString storeRequest(Subject subject, Operation operation, CallRequest request) {
@@ -105,6 +108,9 @@ public enum CallFormat implements Call.Format {
                 .setAmount(request.amount())
                 .setCurrency(request.currency())
                 .setPaymentToken(request.paymentToken())
+                .setKeyDigest(request.keyDigest())
+                .setReason(request.reason() == null ? "" : request.reason().word())
+                .setMayBeBooked(request.mayBeBooked())
                 .setHoldExpiresAt(request.holdExpiresAt())
                 .setRenewedIn(request.renewedIn());
         CallKey of = request.of();
@@ -124,7 +130,10 @@ public enum CallFormat implements Call.Format {
                 stored.getCurrency(),
                 stored.getPaymentToken(),
                 stored.hasBasket() ? null : new CallKey(0, stored.getOf()),
+                stored.getKeyDigest(),
+                Decision.of(stored.getReason()).orElse(null),
                 stored.getHoldExpiresAt(),
-                stored.getRenewedIn());
+                stored.getRenewedIn(),
+                stored.getMayBeBooked());
     }
 }

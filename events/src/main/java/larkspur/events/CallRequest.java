@@ -1,5 +1,6 @@
 package larkspur.events;
 
+import com.google.protobuf.ByteString;
 import larkspur.rules.Call;
 import larkspur.rules.CallKey;
 import larkspur.rules.RecordReader;
@@ -11,30 +12,52 @@ import org.jspecify.annotations.Nullable;
  * What a call says besides the order's name and basket. Each operation sends the fields that docs/providers.md lists.
  *
  * @param of the key of the call that is captured or undone
+ * @param keyDigest names the client's idempotency key on an order's first call and on notes, so that a lost order gets its key back
+ * @param reason the decision that this undo is a note of
  * @param holdExpiresAt when the hold expires on which goods are reserved or booked, or 0 for never. It is not sent
  * @param renewedIn if this authorization replaces an earlier one, the store's incarnation in which that was asked for
+ * @param mayBeBooked a booking may have been asked for. It is not sent
  */
 public record CallRequest(
         long amount,
         String currency,
         String paymentToken,
         @Nullable CallKey of,
+        ByteString keyDigest,
+        @Nullable Decision reason,
         long holdExpiresAt,
-        int renewedIn) implements Call.Request {
+        int renewedIn,
+        boolean mayBeBooked)
+        implements Call.Request {
+    /** No forward call ever has this key, so an undo of it changes nothing. */
+    private static final CallKey UNUSED = CallKey.firstOf(0, "unused");
+
     public static CallRequest in(Call call) {
         return (CallRequest) call.request();
     }
 
     public static CallRequest toPay(long amount, String currency, String paymentToken) {
-        return new CallRequest(amount, currency, paymentToken, null, 0, 0);
+        return toPay(amount, currency, paymentToken, ByteString.EMPTY);
+    }
+
+    public static CallRequest toPay(long amount, String currency, String paymentToken, ByteString keyDigest) {
+        return new CallRequest(amount, currency, paymentToken, null, keyDigest, null, 0, 0, false);
     }
 
     public static CallRequest onHoldUntil(long holdExpiresAt) {
-        return new CallRequest(0, "", "", null, holdExpiresAt, 0);
+        return new CallRequest(0, "", "", null, ByteString.EMPTY, null, holdExpiresAt, 0, false);
     }
 
     public static CallRequest toUndo(CallKey of) {
-        return new CallRequest(0, "", "", of, 0, 0);
+        return toUndo(of, false);
+    }
+
+    public static CallRequest toUndo(CallKey of, boolean mayBeBooked) {
+        return new CallRequest(0, "", "", of, ByteString.EMPTY, null, 0, 0, mayBeBooked);
+    }
+
+    public static CallRequest toNote(Decision decision, ByteString keyDigest, boolean mayBeBooked) {
+        return new CallRequest(0, "", "", UNUSED, keyDigest, decision, 0, 0, mayBeBooked);
     }
 
     /** Stands in for a request that has been lost. A look-up supplies the hold's expiry, and what a follow-up is aimed at. */
@@ -52,26 +75,38 @@ public record CallRequest(
         };
     }
 
+    /** With one provider's word alone, an old copy of the store could book an order that was cancelled since, or cancel one that was charged. */
+    @Override
+    public boolean needsBothFences(Call.Operation operation) {
+        return mayBeBooked || operation == Operation.BOOK || operation == Operation.CAPTURE;
+    }
+
     public static CallRequest read(RecordReader record) {
+        boolean old = record.format() < 3;
         return new CallRequest(
                 record.number(),
                 record.text(),
                 record.text(),
                 record.flag() ? CallKey.read(record) : null,
+                old ? ByteString.EMPTY : record.bytes(),
+                old ? null : Decision.of(record.text()).orElse(null),
                 record.number(),
-                record.count());
+                record.count(),
+                !old && record.flag());
     }
 
     public CallRequest aimedAt(CallKey key) {
-        return new CallRequest(amount, currency, paymentToken, key, holdExpiresAt, renewedIn);
+        return new CallRequest(
+                amount, currency, paymentToken, key, keyDigest, reason, holdExpiresAt, renewedIn, mayBeBooked);
     }
 
     public CallRequest withHoldUntil(long expiresAt) {
-        return new CallRequest(amount, currency, paymentToken, of, expiresAt, renewedIn);
+        return new CallRequest(
+                amount, currency, paymentToken, of, keyDigest, reason, expiresAt, renewedIn, mayBeBooked);
     }
 
     public CallRequest renewingIn(int incarnation) {
-        return new CallRequest(amount, currency, paymentToken, of, holdExpiresAt, incarnation);
+        return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, holdExpiresAt, incarnation, true);
     }
 
     public void write(RecordWriter record) {
@@ -79,6 +114,7 @@ public record CallRequest(
         if (of != null) {
             of.write(record);
         }
-        record.number(holdExpiresAt).number(renewedIn);
+        record.bytes(keyDigest).text(reason == null ? "" : reason.word());
+        record.number(holdExpiresAt).number(renewedIn).flag(mayBeBooked);
     }
 }

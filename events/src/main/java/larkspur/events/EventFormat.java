@@ -40,12 +40,13 @@ final class EventFormat {
         Event.Builder out = Event.newBuilder();
         // Asking for a field's builder is what selects the kind.
         var _ = switch (event) {
-            case OrderPlaced(long total, String currency, String token) ->
+            case OrderPlaced(long total, String currency, String token, ByteString keyDigest) ->
                 out.getOrderPlacedBuilder()
                         .setBasket(basket)
                         .setTotal(total)
                         .setCurrency(currency)
-                        .setPaymentToken(token);
+                        .setPaymentToken(token)
+                        .setKeyDigest(keyDigest);
             case OrderConfirmed(long total, String currency) ->
                 out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
             case OrderCancelled(boolean declined) ->
@@ -118,7 +119,8 @@ final class EventFormat {
                 new OrderPlaced(
                         in.getOrderPlaced().getTotal(),
                         in.getOrderPlaced().getCurrency(),
-                        in.getOrderPlaced().getPaymentToken());
+                        in.getOrderPlaced().getPaymentToken(),
+                        in.getOrderPlaced().getKeyDigest());
             case ORDER_CONFIRMED ->
                 new OrderConfirmed(
                         in.getOrderConfirmed().getTotal(),

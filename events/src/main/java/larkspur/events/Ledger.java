@@ -17,25 +17,6 @@ import larkspur.rules.v1.Verdict;
  * once, so an undo that found something undid the latest one before it.
  */
 public record Ledger(String order, List<Verdict> verdicts) {
-    /** What a step does to the world, in the providers' words. */
-    public enum Effect {
-        HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
-        RESERVATION(Operation.RESERVE, Result.RESERVED, Operation.RELEASE, Result.RELEASED),
-        BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
-
-        public final Operation operation;
-        public final Operation undo;
-        private final Result made;
-        private final Result undone;
-
-        Effect(Operation operation, Result made, Operation undo, Result undone) {
-            this.operation = operation;
-            this.made = made;
-            this.undo = undo;
-            this.undone = undone;
-        }
-    }
-
     public Ledger {
         if (verdicts.stream().anyMatch(verdict -> verdict.getOperation().isEmpty())) {
             throw new UnreadableException("a look-up's verdict doesn't name its operation");

@@ -14,7 +14,7 @@ import larkspur.rules.v1.OutageClock;
  */
 public sealed interface OrderEvent extends Message.Payload {
     // From intake.
-    record OrderPlaced(long total, String currency, String paymentToken) implements OrderEvent {}
+    record OrderPlaced(long total, String currency, String paymentToken, ByteString keyDigest) implements OrderEvent {}
 
     record OrderConfirmed(long total, String currency) implements OrderEvent {}
 

@@ -28,7 +28,12 @@ public record Call(
     }
 
     /** What a call says besides its subject's body. Only the service and its provider look inside. */
-    public interface Request {}
+    public interface Request {
+        /** Whether the call must wait for the fence at every provider, and not only at its own. */
+        default boolean needsBothFences(Operation operation) {
+            return false;
+        }
+    }
 
     /** How a service's calls are kept: as a record in a slot while in flight, and as a row while they wait. */
     public interface Format {
@@ -53,13 +58,18 @@ public record Call(
         return doubt != Doubt.NONE;
     }
 
+    /** Each provider witnesses only what it has heard, so some calls are safe only once both have vouched for the store. */
+    public boolean needsBothFences() {
+        return request.needsBothFences(operation);
+    }
+
     public Call closing() {
         return inDoubt() ? this : new Call(operation, request, key, replay, Doubt.CLOSING, incarnation, deadline);
     }
 
     /** The same call under its next key, which is not in doubt. */
     public Call withNextKey() {
-        return withKey(CallKey.after(key.tries())).withDoubt(false);
+        return withKey(key.next()).withDoubt(false);
     }
 
     public Call withKey(CallKey other) {

@@ -6,8 +6,8 @@ import java.io.IOException;
 
 /** Reads what a {@link RecordWriter} wrote. Every method throws {@link UnreadableException} if the record has ended. */
 public final class RecordReader {
-    /** The format in which this version writes records. Format 1 was release 0.2.0's. */
-    public static final int FORMAT = 2;
+    /** The format in which this version writes records. Format 1 was release 0.2.0's, and 2 was 0.3.0's. */
+    public static final int FORMAT = 3;
 
     private final CodedInputStream in;
     private final int format;

@@ -3,7 +3,7 @@ package larkspur.payment;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.CallRequest;
-import larkspur.events.Ledger.Effect;
+import larkspur.events.Effect;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
@@ -37,7 +37,8 @@ public final class Payment implements StepRules {
     public void subscribe(Subscriptions events) {
         events.startOn(
                 OrderPlaced.class,
-                placed -> CallRequest.toPay(placed.total(), placed.currency(), placed.paymentToken()));
+                placed -> CallRequest.toPay(
+                        placed.total(), placed.currency(), placed.paymentToken(), placed.keyDigest()));
         events.on(OrderConfirmed.class, (step, confirmed) -> step.capture(confirmed.total(), confirmed.currency()));
         events.on(OutOfStock.class, (step, _) -> step.undo());
         events.on(Undeliverable.class, (step, _) -> step.undo());

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import larkspur.events.CallRequest;
-import larkspur.events.Ledger.Effect;
+import larkspur.events.Effect;
 import larkspur.events.Operation;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;

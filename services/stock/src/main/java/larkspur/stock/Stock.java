@@ -2,7 +2,7 @@ package larkspur.stock;
 
 import java.util.List;
 import larkspur.events.CallRequest;
-import larkspur.events.Ledger.Effect;
+import larkspur.events.Effect;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.OrderConfirmed;

@@ -1,8 +1,8 @@
 package larkspur.intake.orders;
 
+import larkspur.events.Effect;
 import larkspur.events.Holds;
 import larkspur.events.Ledger;
-import larkspur.events.Ledger.Effect;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Hold;
 import larkspur.rules.CallKey;

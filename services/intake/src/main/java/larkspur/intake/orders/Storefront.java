@@ -86,7 +86,11 @@ public final class Storefront {
         ClientKeys.open(tx, key, ref.stamp());
         StoredOrder order = StoredOrder.create(tx, ref, request, ClientKeys.digestOf(key.row()), fed);
         Order view = order.show(request.getCustomer(), ref.id());
-        order.publish(new OrderPlaced(view.getTotal(), request.getBasket().getCurrency(), request.getPaymentToken()));
+        order.publish(new OrderPlaced(
+                view.getTotal(),
+                request.getBasket().getCurrency(),
+                request.getPaymentToken(),
+                order.state().keyDigest));
         return Reply.newBuilder().setOrder(view);
     }
 

@@ -1,0 +1,27 @@
+package larkspur.events;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * What somebody has decided about an order, and no call's verdict would show. It must outlast a restore, so a provider takes a note of
+ * it: an undo of an unused key, with the decision as its reason.
+ */
+public enum Decision {
+    CANCELLED,
+    /** An operator has given up a capture or an undo that was refused. */
+    DISMISSED;
+
+    private final String word = name().toLowerCase(Locale.ROOT);
+
+    /** The decision that a reason names, if any. */
+    public static Optional<Decision> of(String word) {
+        return Stream.of(values()).filter(each -> each.word.equals(word)).findFirst();
+    }
+
+    /** As it is sent and stored. */
+    public String word() {
+        return word;
+    }
+}

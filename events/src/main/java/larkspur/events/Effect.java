@@ -1,0 +1,22 @@
+package larkspur.events;
+
+import larkspur.events.Operation.Result;
+
+/** What a step does to the world, in the providers' words. */
+public enum Effect {
+    HOLD(Operation.AUTHORIZE, Result.AUTHORIZED, Operation.VOID, Result.VOIDED),
+    RESERVATION(Operation.RESERVE, Result.RESERVED, Operation.RELEASE, Result.RELEASED),
+    BOOKING(Operation.BOOK, Result.BOOKED, Operation.UNBOOK, Result.UNBOOKED);
+
+    public final Operation operation;
+    public final Result made;
+    public final Operation undo;
+    public final Result undone;
+
+    Effect(Operation operation, Result made, Operation undo, Result undone) {
+        this.operation = operation;
+        this.made = made;
+        this.undo = undo;
+        this.undone = undone;
+    }
+}
