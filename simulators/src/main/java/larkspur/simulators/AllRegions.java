@@ -21,7 +21,7 @@ final class AllRegions {
         this.peers = peers;
     }
 
-    /** Faults or settings. */
+    /** Faults, settings or a loss, which are the same in every region. */
     void conditions(Exchange exchange) {
         passOn(exchange, answers -> {
             boolean alike = answers.stream().map(HttpResponse::text).distinct().count() == 1;

@@ -2,8 +2,8 @@ package larkspur.simulators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import larkspur.transport.HttpResponse;
@@ -17,12 +17,39 @@ final class Answers {
 
     static final HttpResponse OVERLOADED = problem(503, "overloaded", "the simulator itself is overloaded");
 
-    private record Verdict(
+    private static final String PROBLEM = "application/problem+json";
+    private static final String NEEDS_STAMP = "this provider has a fence, so a call needs a Caller and a Position";
+
+    record Verdict(
             @Nullable String key,
             @Nullable Operation operation,
             Result result,
             @Nullable Instant expiresAt,
-            @Nullable String trackingNumber) {}
+            @Nullable String trackingNumber,
+            @Nullable String reason) {
+        static Verdict of(LedgerLine line) {
+            return new Verdict(
+                    line.key(),
+                    line.operation(),
+                    line.result(),
+                    line.expiresAt(),
+                    line.trackingNumber(),
+                    line.contents().reason());
+        }
+
+        /** Without what names its call. */
+        Verdict alone() {
+            return new Verdict(null, null, result, expiresAt, trackingNumber, null);
+        }
+    }
+
+    private record Fenced(
+            int status,
+            Result code,
+            String detail,
+            @JsonInclude @Nullable String fence,
+            @JsonInclude @Nullable String highest,
+            @Nullable String notExecuted) {}
 
     private record Problem(
             int status,
@@ -41,13 +68,24 @@ final class Answers {
     }
 
     /**
-     * @param flaw why the call is invalid, if it is
+     * @param flaw what is wrong with the call itself, if anything
      * @param unusedKey the call's key, if nothing has executed under it
      */
     static HttpResponse refusal(Result result, @Nullable String flaw, @Nullable String unusedKey) {
         int status = Objects.requireNonNull(result.status);
-        String detail = result == Result.INVALID ? Objects.requireNonNull(flaw) : meaning(status);
+        String detail = result == Result.INVALID ? Objects.requireNonNullElse(flaw, NEEDS_STAMP) : meaning(status);
         return of(new Problem(status, result.toString(), detail, unusedKey));
+    }
+
+    static HttpResponse fenced(Callers.Row caller, @Nullable String unusedKey) {
+        Fenced body = new Fenced(
+                412,
+                Result.FENCED,
+                "the request does not fit this caller's fence and highest position",
+                Calls.given(caller.fence()),
+                Calls.given(caller.highest()),
+                unusedKey);
+        return HttpResponse.of(body.status, PROBLEM, Json.bytes(body));
     }
 
     static HttpResponse invalid(String detail) {
@@ -66,23 +104,13 @@ final class Answers {
     static HttpResponse of(Outcome outcome) {
         int status = Objects.requireNonNull(outcome.result().status);
         HttpResponse answer = status == 200
-                ? json(new Verdict(null, null, outcome.result(), outcome.expiresAt(), outcome.trackingNumber()))
+                ? json(new Verdict(null, null, outcome.result(), outcome.expiresAt(), outcome.trackingNumber(), null))
                 : problem(status, outcome.result().toString(), meaning(status));
         return outcome.replayed() ? answer.with("idempotent-replayed", "true") : answer;
     }
 
-    static HttpResponse verdicts(List<LedgerLine> linesOfOrder) {
-        return json(Map.of(
-                "verdicts",
-                linesOfOrder.stream()
-                        .filter(line -> line.result().isVerdict() && !line.replayed())
-                        .map(line -> new Verdict(
-                                line.key(), line.operation(), line.result(), line.expiresAt(), line.trackingNumber()))
-                        .toList()));
-    }
-
     private static HttpResponse of(Problem problem) {
-        return HttpResponse.of(problem.status, "application/problem+json", Json.bytes(problem));
+        return HttpResponse.of(problem.status, PROBLEM, Json.bytes(problem));
     }
 
     private static String meaning(int status) {

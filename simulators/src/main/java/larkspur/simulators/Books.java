@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.platform.Loop;
 import larkspur.simulators.Store.Row;
@@ -106,13 +107,37 @@ final class Books {
             long seq = numbers.get();
             // The store may already show the batch that it is writing.
             if (!writing.lines.containsKey(seq)) {
-                lines.add(Calls.decode(Objects.requireNonNull(store.get(Table.LEDGER, bytes(seq)))));
+                lines.add(writtenLine(seq));
             }
         }
         for (Changes changes : List.of(writing, open)) {
             changes.orders.getOrDefault(order, List.of()).forEach(seq -> lines.add(changes.lines.get(seq)));
         }
         return lines;
+    }
+
+    LedgerLine writtenLine(long seq) {
+        return Calls.decode(Objects.requireNonNull(store.get(Table.LEDGER, bytes(seq))));
+    }
+
+    List<Callers.Row> storedCallers() {
+        return store.scan(Table.CALLERS, EMPTY, Integer.MAX_VALUE).stream()
+                .map(row -> Json.MAPPER.readValue(row.value(), Callers.Row.class))
+                .toList();
+    }
+
+    void putCaller(Callers.Row row) {
+        changes().callers.put(row.caller(), row);
+    }
+
+    void putPosition(Arrival arrival, long seq) {
+        changes().positions.add(Map.entry(arrival, seq));
+    }
+
+    /** The numbers of written lines by their {@linkplain Arrival#indexKey keys}, from this key on. */
+    Map<String, Long> positionsFrom(String indexKey, int limit) {
+        return store.scan(Table.POSITIONS, indexKey.getBytes(UTF_8), limit).stream()
+                .collect(Collectors.toMap(row -> new String(row.key(), UTF_8), row -> number(row.value())));
     }
 
     /** The lines of a ledger up to a number, which must be written. Each small chunk is read when it is asked for, by any thread. */
@@ -247,6 +272,8 @@ final class Books {
         final Map<String, byte[]> stock = new HashMap<>();
         final List<LedgerLine.StockSet> stockSets = new ArrayList<>();
         final Map<String, Long> counters = new HashMap<>();
+        final Map<String, Callers.Row> callers = new HashMap<>();
+        final List<Map.Entry<Arrival, Long>> positions = new ArrayList<>();
         final List<Runnable> waiting = new ArrayList<>();
         byte[] totals = EMPTY;
         boolean touched;
@@ -261,6 +288,9 @@ final class Books {
             stock.forEach((sku, units) -> sink.put(Table.STOCK, sku.getBytes(UTF_8), units));
             stockSets.forEach(set -> sink.put(Table.STOCK_LEDGER, bytes(set.seq()), Json.bytes(set)));
             counters.forEach((name, value) -> sink.put(Table.COUNTERS, name.getBytes(UTF_8), bytes(value)));
+            callers.forEach((caller, row) -> sink.put(Table.CALLERS, caller.getBytes(UTF_8), Json.bytes(row)));
+            positions.forEach(call ->
+                    sink.put(Table.POSITIONS, call.getKey().indexKey().getBytes(UTF_8), bytes(call.getValue())));
             sink.put(Table.TOTALS, EMPTY, totals);
         }
     }

@@ -33,6 +33,8 @@ final class Calls {
                 .setExpiresMicros(micros(line.expiresAt()))
                 .setTrackingNumber(text(line.trackingNumber()))
                 .setReplayed(line.replayed())
+                .setCaller(text(line.caller()))
+                .setPosition(text(line.position()))
                 .setFault(line.fault() == null ? "" : line.fault().toString());
         if (line.undone() != null) {
             call.addAllUndone(line.undone());
@@ -49,7 +51,9 @@ final class Calls {
                 .setOf(text(contents.of()))
                 .setCurrency(text(contents.currency()))
                 .setPaymentToken(text(contents.paymentToken()))
-                .setClose(text(contents.close()));
+                .setClose(text(contents.close()))
+                .setReason(text(contents.reason()))
+                .setClientKeyDigest(text(contents.clientKeyDigest()));
         if (contents.amount() != null) {
             call.setAmount(contents.amount());
         }
@@ -96,6 +100,8 @@ final class Calls {
                 Micros.toInstant(call.getReceivedMicros()),
                 Micros.toInstant(call.getExecutedMicros()),
                 time(call.getAnsweredMicros()),
+                given(call.getCaller()),
+                given(call.getPosition()),
                 contents(call),
                 call.getReceivedStepMicros(),
                 call.getExecutedStepMicros());
@@ -122,14 +128,16 @@ final class Calls {
                                 .mapToObj(i -> new Contents.Line(call.getSkus(i), call.getQuantities(i)))
                                 .toList(),
                 call.getShipToCount() == 0 ? null : address,
-                given(call.getClose()));
+                given(call.getClose()),
+                given(call.getReason()),
+                given(call.getClientKeyDigest()));
     }
 
     private static String text(@Nullable String text) {
         return requireNonNullElse(text, "");
     }
 
-    private static @Nullable String given(String text) {
+    static @Nullable String given(String text) {
         return text.isEmpty() ? null : text;
     }
 

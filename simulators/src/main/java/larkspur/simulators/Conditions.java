@@ -16,6 +16,17 @@ final class Conditions {
      */
     record Fate(@Nullable Fault fault, Duration delay, boolean executes) {
         static final Fate NONE = new Fate(null, Duration.ZERO, true);
+
+        /** What turns the request away before it is read, if anything does. */
+        @Nullable
+        Result rejection(Capacity capacity) {
+            return switch (fault) {
+                case REFUSE -> Result.REFUSED;
+                case HANG -> Result.HUNG;
+                case RESET -> Result.RESET;
+                case null, default -> capacity.admit() ? null : Result.THROTTLED;
+            };
+        }
     }
 
     List<FaultRule> rules = List.of();

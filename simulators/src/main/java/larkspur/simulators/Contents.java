@@ -18,7 +18,9 @@ record Contents(
         @Nullable List<String> skus,
         @Nullable List<Line> lines,
         @Nullable Map<String, String> shipTo,
-        @Nullable String close) {
+        @Nullable String close,
+        @Nullable String reason,
+        @Nullable String clientKeyDigest) {
 
     record Line(String sku, int quantity) {}
 
@@ -47,7 +49,7 @@ record Contents(
             case VOID, RELEASE, UNBOOK -> given(of) ? null : "of";
             case RESERVE -> lacksBasket();
             case BOOK -> shipTo == null ? "ship_to" : lacksBasket();
-            case LOOKUP -> null;
+            case LOOKUP, FENCE, FENCES, CALLS -> null;
         };
     }
 

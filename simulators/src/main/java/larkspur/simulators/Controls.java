@@ -47,7 +47,7 @@ final class Controls {
     }
 
     void stock(Exchange exchange, String encodedSku, StockKeeper keeper) {
-        String sku = LedgerQuery.decode(encodedSku.replace("+", "%2B"));
+        String sku = Query.decode(encodedSku.replace("+", "%2B"));
         putOrGet(
                 exchange,
                 body -> setStock(keeper, sku, body),
@@ -56,6 +56,16 @@ final class Controls {
 
     void stats(Exchange exchange) {
         get(exchange, () -> answer(exchange, Answers.json(books.stats())));
+    }
+
+    /** Makes the provider lose something. */
+    void delete(Exchange exchange, Runnable loss) {
+        if (exchange.request().method().equals("DELETE")) {
+            loss.run();
+            answer(exchange, Answers.READY);
+        } else {
+            exchange.respond(Answers.wrongMethod("DELETE"));
+        }
     }
 
     private void setStock(StockKeeper keeper, String sku, JsonNode body) {

@@ -2,9 +2,8 @@ package larkspur.simulators;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.Loop;
@@ -16,7 +15,7 @@ import larkspur.transport.HttpResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a call of the providers' API through its stages: outage, capacity, key, latency, effect, ledger, answer. A call is
+ * Takes a call of the providers' API through its stages: outage, capacity, fence, key, latency, effect, ledger, answer. A call is
  * decided and written down in one task of the loop, which is what makes closing a key atomic.
  */
 final class Desk {
@@ -25,10 +24,14 @@ final class Desk {
 
     private static final long MOST_BYTES_HELD = 256L << 20;
     private static final Duration TOLERATED_DELAY = Duration.ofMillis(20);
-    private static final Duration LATE_AT_THE_LATEST = Duration.ofSeconds(30);
-    private static final double LONGEST_LATENESS_S = 2;
 
-    private record Call(Request request, Exchange exchange, Reading received, Conditions.Fate fate) {
+    /** @param arrival null unless the call has been let in */
+    private record Call(
+            Request request,
+            Exchange exchange,
+            Reading received,
+            Conditions.Fate fate,
+            @Nullable Arrival arrival) {
         boolean suffers(Fault fault) {
             return fate.fault() == fault;
         }
@@ -44,9 +47,9 @@ final class Desk {
     private final Capacity capacity;
     private final Stockroom stockroom;
     private final Effects effects;
-
-    /** By order, while any rule is in force: a call that waits for its effect has no line yet, and a fault's match must see it all the same. */
-    private final Map<String, Contents> undecided = new HashMap<>();
+    private final Callers callers;
+    private final OpenCalls open;
+    private final CallLists lists;
 
     private int callsHeld;
     private long bytesHeld;
@@ -59,7 +62,9 @@ final class Desk {
             Conditions conditions,
             Keys keys,
             Capacity capacity,
-            Stockroom stockroom) {
+            Stockroom stockroom,
+            Callers callers,
+            OpenCalls open) {
         this.stockroom = stockroom;
         this.loop = loop;
         this.alarms = new Alarms(loop);
@@ -69,6 +74,9 @@ final class Desk {
         this.conditions = conditions;
         this.keys = keys;
         this.capacity = capacity;
+        this.callers = callers;
+        this.open = open;
+        this.lists = new CallLists(books, open);
         this.effects = new Effects(books, keys, conditions, random);
     }
 
@@ -105,12 +113,15 @@ final class Desk {
         Conditions.Fate fate = collapsed
                 ? Conditions.Fate.NONE
                 : conditions.drawFate(request.operation(), () -> tagsOfOrder(request.contents()));
-        Call call = new Call(request, exchange, clock.read(), fate);
-        Result rejection = collapsed ? Result.COLLAPSED : rejection(call);
+        Result rejection = collapsed ? Result.COLLAPSED : rejection(request, fate);
         if (rejection != null) {
+            Call call = new Call(request, exchange, clock.read(), fate, null);
             record(call, null, Outcome.of(rejection), call.received, fate.delay());
             return;
         }
+        Arrival arrival = new Arrival(request, books.stats().calls);
+        open.add(arrival);
+        Call call = new Call(request, exchange, clock.read(), fate, arrival);
         Duration latency = fate.delay().plus(conditions.settings.drawLatency(request.operation(), random));
         switch (request.key() == null ? null : keys.claim(request.key(), request.fingerprint(), call.received.wall())) {
             case null -> start(call, null, latency);
@@ -121,21 +132,15 @@ final class Desk {
     }
 
     /** What stops a call before its key is looked at. */
-    private @Nullable Result rejection(Call call) {
-        if (call.suffers(Fault.REFUSE)) return Result.REFUSED;
-        if (call.suffers(Fault.HANG)) return Result.HUNG;
-        if (call.suffers(Fault.RESET)) return Result.RESET;
-        if (!capacity.admit()) return Result.THROTTLED;
-        return call.request.flaw() == null ? null : Result.INVALID;
+    private @Nullable Result rejection(Request request, Conditions.Fate fate) {
+        Result rejection = fate.rejection(capacity);
+        if (rejection != null) return rejection;
+        return request.flaw() == null ? callers.admit(request) : Result.INVALID;
     }
 
     private void start(Call call, @Nullable Claim claim, Duration latency) {
         Contents contents = call.request.contents();
-        boolean listed = !conditions.rules.isEmpty() && undecided.putIfAbsent(contents.order(), contents) == null;
         Consumer<Availability> decide = stock -> {
-            if (listed) {
-                undecided.remove(contents.order());
-            }
             Reading now = clock.read();
             record(call, claim, execute(call, claim, stock, now.wall()), now, latency);
         };
@@ -143,21 +148,10 @@ final class Desk {
                 ? () -> stockroom.check(contents.units(), decide)
                 : () -> decide.accept(Availability.IN_STOCK);
         if (call.suffers(Fault.LATE)) {
-            afterCallerGivesUp(call.exchange, execute);
+            Lateness.afterCallerGivesUp(loop, random, call.exchange, execute);
         } else {
             alarms.at(loop.nanoTime() + random.nextLong(latency.toNanos() + 1), execute);
         }
-    }
-
-    private void afterCallerGivesUp(Exchange exchange, Runnable task) {
-        long deadlineNanos = loop.nanoTime() + LATE_AT_THE_LATEST.toNanos();
-        Loop.Timer patience = loop.schedule(LATE_AT_THE_LATEST, task);
-        exchange.onAbandoned(() -> {
-            if (loop.nanoTime() - deadlineNanos < 0) {
-                patience.cancel();
-                loop.schedule(Micros.seconds(random.nextDouble(LONGEST_LATENESS_S)), task);
-            }
-        });
     }
 
     private Outcome execute(Call call, @Nullable Claim claim, Availability stock, Instant now) {
@@ -194,6 +188,11 @@ final class Desk {
         Instant now = decided.wall();
         Instant due = call.received.wall().plus(latency);
         Instant answerAt = due.isAfter(now) ? due : now;
+        Stamp stamp = request.stamp();
+        Arrival arrival = call.arrival;
+        if (arrival != null && stamp != null) {
+            callers.store(arrival, books.nextSeq());
+        }
         books.append(new LedgerLine(
                 LedgerLine.VERSION,
                 books.nextSeq(),
@@ -211,24 +210,38 @@ final class Desk {
                 call.received.wall(),
                 now,
                 answer == null ? null : answerAt,
+                stamp == null ? null : stamp.caller(),
+                stamp == null || arrival == null ? null : stamp.position(),
                 request.contents(),
                 call.received.stepMicros(),
                 decided.stepMicros()));
         long answerNanos = loop.nanoTime() + Duration.between(now, answerAt).toNanos();
-        books.afterWritten(() -> alarms.at(answerNanos, () -> finish(call, claim, answer, answerNanos)));
+        books.afterWritten(() -> {
+            if (arrival != null) {
+                open.remove(arrival);
+            }
+            alarms.at(answerNanos, () -> finish(call, claim, answer, answerNanos));
+        });
     }
 
     private @Nullable HttpResponse answer(Call call, @Nullable Claim claim, Outcome heard) {
         if (heard.result().status == null || call.suffers(Fault.LOSE_REPLY) || call.suffers(Fault.LATE)) return null;
         if (call.suffers(Fault.GARBAGE)) return Answers.GARBAGE;
-        if (heard.result().isRefusal()) {
-            String key = call.request.key();
-            return Answers.refusal(
-                    heard.result(), call.request.flaw(), key != null && keys.isUnused(key, claim) ? key : null);
-        }
-        if (heard.result() == Result.LOOKED_UP)
-            return Answers.verdicts(books.linesOf(call.request.contents().order()));
-        return Answers.of(heard);
+        Request request = call.request;
+        if (heard.result().isRefusal())
+            return Answers.refusal(heard.result(), request.flaw(), keyIfUnused(request, claim));
+        return switch (heard.result()) {
+            case FENCED ->
+                Answers.fenced(
+                        callers.get(Objects.requireNonNull(request.stamp()).caller()), keyIfUnused(request, claim));
+            case LOOKED_UP -> Answers.json(lists.ofOrder(request.contents().order()));
+            default -> Answers.of(heard);
+        };
+    }
+
+    private @Nullable String keyIfUnused(Request request, @Nullable Claim claim) {
+        String key = request.key();
+        return key != null && keys.isUnused(key, claim) ? key : null;
     }
 
     private void finish(Call call, @Nullable Claim claim, @Nullable HttpResponse answer, long dueNanos) {
@@ -252,7 +265,8 @@ final class Desk {
         if (tags.isEmpty()) {
             books.linesOf(contents.order())
                     .forEach(line -> tags.addAll(line.contents().tags()));
-            tags.addAll(undecided.getOrDefault(contents.order(), contents).tags());
+            open.of(contents.order())
+                    .forEach(call -> tags.addAll(call.contents().tags()));
         }
         return tags;
     }

@@ -2,6 +2,7 @@ package larkspur.simulators;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -37,7 +38,10 @@ record FaultRule(
     private static FaultRule parse(Fields given, Provider provider) {
         FaultRule rule = new FaultRule(
                 given.choice("fault", List.of(Fault.values())),
-                given.optionalChoice("operation", provider.operations()),
+                given.optionalChoice(
+                        "operation",
+                        Stream.concat(provider.operations().stream(), Operation.OF_FENCES.stream())
+                                .toList()),
                 given.optionalText("match"),
                 given.optionalNumber("share", 0, 1),
                 given.optionalNumber("delay_ms", 0, Settings.LONGEST_DELAY_MS),

@@ -24,6 +24,8 @@ record LedgerLine(
         Instant receivedAt,
         Instant executedAt,
         @JsonInclude @Nullable Instant answeredAt,
+        @Nullable String caller,
+        @Nullable String position,
         Contents contents,
         @JsonIgnore long receivedStepMicros,
         @JsonIgnore long executedStepMicros) {

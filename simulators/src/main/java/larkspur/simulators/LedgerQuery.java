@@ -1,9 +1,5 @@
 package larkspur.simulators;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.net.URLDecoder;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import larkspur.platform.Buckets;
@@ -18,16 +14,8 @@ record LedgerQuery(@Nullable String order, @Nullable String customer, int firstB
     private static final Set<String> NAMES = Set.of("order", "customer", "first_bucket", "end_bucket");
 
     static LedgerQuery parse(String query) {
-        Map<String, String> given = new HashMap<>();
-        for (String parameter : query.isEmpty() ? new String[0] : query.split("&", -1)) {
-            String[] pair = parameter.split("=", 2);
-            if (pair.length < 2 || !NAMES.contains(pair[0])) {
-                throw new BadInput("the ledger takes order and customer, or first_bucket and end_bucket");
-            }
-            if (!pair[1].isEmpty()) {
-                given.put(pair[0], decode(pair[1]));
-            }
-        }
+        Map<String, String> given =
+                Query.parse(query, NAMES, "the ledger takes order and customer, or first_bucket and end_bucket");
         if (given.containsKey("customer") && !given.containsKey("order")) {
             throw new BadInput("customer only says where to find an order, so give order too");
         }
@@ -41,14 +29,6 @@ record LedgerQuery(@Nullable String order, @Nullable String customer, int firstB
     boolean covers(byte[] call) {
         int bucket = Buckets.of(CallStream.customerOf(call, 0, call.length));
         return bucket >= firstBucket && bucket < endBucket;
-    }
-
-    static String decode(String text) {
-        try {
-            return URLDecoder.decode(text, UTF_8);
-        } catch (IllegalArgumentException malformed) {
-            throw new BadInput("a % in the URL must be followed by two hex digits; write a percent sign as %25");
-        }
     }
 
     private static int bucket(Map<String, String> given, String name, int otherwise) {

@@ -1,5 +1,7 @@
 package larkspur.simulators;
 
+import java.util.List;
+
 /** What a provider can be asked to do. */
 enum Operation {
     AUTHORIZE,
@@ -9,7 +11,13 @@ enum Operation {
     RELEASE,
     BOOK,
     UNBOOK,
-    LOOKUP;
+    LOOKUP,
+    FENCE,
+    FENCES,
+    CALLS;
+
+    /** Those that every provider has beside its own. They name no order, so only faults and latencies know them. */
+    static final List<Operation> OF_FENCES = List.of(FENCE, FENCES, CALLS);
 
     private final String word = Json.word(this);
 

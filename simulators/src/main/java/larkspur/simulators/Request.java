@@ -1,5 +1,7 @@
 package larkspur.simulators;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A POST of the providers' API that names an order.
  *
  * @param key null for a look-up, and for a call that left it out
+ * @param stamp null if it has none, or needs no fence
  * @param fingerprint the same for the same operation and contents, however they were spelled
  * @param executeBefore the time from which it must not execute, if it names one
  * @param flaw why the request is invalid, if it is
@@ -20,6 +23,7 @@ record Request(
         Operation operation,
         @Nullable String key,
         Contents contents,
+        @Nullable Stamp stamp,
         long fingerprint,
         @Nullable Instant executeBefore,
         @Nullable String flaw,
@@ -38,6 +42,16 @@ record Request(
             lacking = "to be sent to its customer's region, which is "
                     + regions.urls().get(regions.of(customer));
         }
+        Stamp stamp = null;
+        String caller = http.headers().get("caller");
+        String position = http.headers().get("position");
+        if (needsFence(operation, contents) && (caller != null || position != null)) {
+            if (Stamp.isWellFormed(caller) && Stamp.isWellFormed(position)) {
+                stamp = new Stamp(requireNonNull(caller), requireNonNull(position));
+            } else {
+                lacking = "both a Caller and a Position, each of " + Stamp.FORM;
+            }
+        }
         String deadline = http.headers().get("execute-before");
         Instant executeBefore = null;
         try {
@@ -49,10 +63,19 @@ record Request(
                 operation,
                 key,
                 contents,
+                stamp,
                 fingerprint(operation, contents),
                 executeBefore,
                 lacking == null ? null : operation + " needs " + lacking,
                 http.body().length);
+    }
+
+    boolean needsFence() {
+        return needsFence(operation, contents);
+    }
+
+    private static boolean needsFence(Operation operation, Contents contents) {
+        return operation != Operation.LOOKUP || contents.close() != null;
     }
 
     private static @Nullable String unquote(@Nullable String key) {

@@ -21,6 +21,7 @@ enum Result {
     LOOKED_UP(200),
     INVALID(400),
     IN_PROGRESS(409),
+    FENCED(412),
     KEY_REUSED(422),
     THROTTLED(429),
     ERROR(500),
@@ -44,6 +45,11 @@ enum Result {
 
     boolean isRefusal() {
         return this == INVALID || this == THROTTLED || this == REFUSED || this == COLLAPSED;
+    }
+
+    /** Whether the call got past the faults, the capacity and the fence, so that the provider knows of it. */
+    boolean wasLetIn() {
+        return status != null && !isRefusal() && this != FENCED;
     }
 
     boolean movesMoneyOrGoods() {

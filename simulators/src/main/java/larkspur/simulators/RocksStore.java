@@ -98,7 +98,8 @@ final class RocksStore implements Store, AutoCloseable {
                         .setTableFormatConfig(cached().setBlockSize(32 * 1024));
             case KEYS -> forPointReads(options);
             case ORDERS -> forPointReads(options).setMergeOperator(own(new StringAppendOperator("")));
-            case STOCK, COUNTERS, TOTALS -> options;
+            case POSITIONS -> options.setTableFormatConfig(cached());
+            case STOCK, COUNTERS, TOTALS, CALLERS -> options;
         };
     }
 

@@ -16,8 +16,9 @@ record Settings(
         @Nullable Double capacity,
         @Nullable Collapse collapse,
         double keyLifetimeS,
-        double holdLifetimeS) {
-    static final Settings DEFAULTS = new Settings(Map.of(), null, null, 86_400, 604_800);
+        double holdLifetimeS,
+        int pageSize) {
+    static final Settings DEFAULTS = new Settings(Map.of(), null, null, 86_400, 604_800, 500);
     static final double LONGEST_DELAY_MS = 600_000;
     private static final double SHORTEST_S = 0.001;
     private static final double LONGEST_S = 1e9;
@@ -39,13 +40,14 @@ record Settings(
         Fields given = new Fields(
                 request,
                 "settings",
-                List.of("latency_ms", "capacity", "collapse", "key_lifetime_s", "hold_lifetime_s"));
+                List.of("latency_ms", "capacity", "collapse", "key_lifetime_s", "hold_lifetime_s", "page_size"));
         return new Settings(
                 given.mentions("latency_ms") ? latencies(given) : latencyMs,
                 given.mentions("capacity") ? capacity(given) : capacity,
                 given.mentions("collapse") ? collapse(given) : collapse,
                 lifetime(given, "key_lifetime_s", keyLifetimeS, DEFAULTS.keyLifetimeS),
-                lifetime(given, "hold_lifetime_s", holdLifetimeS, DEFAULTS.holdLifetimeS));
+                lifetime(given, "hold_lifetime_s", holdLifetimeS, DEFAULTS.holdLifetimeS),
+                given.mentions("page_size") ? pageSize(given) : pageSize);
     }
 
     Duration drawLatency(Operation operation, RandomGenerator random) {
@@ -76,6 +78,10 @@ record Settings(
 
     private static @Nullable Double capacity(Fields given) {
         return given.isOn("capacity") ? given.number("capacity", 0, 1e9) : null;
+    }
+
+    private static int pageSize(Fields given) {
+        return given.isOn("page_size") ? (int) given.number("page_size", 1, DEFAULTS.pageSize) : DEFAULTS.pageSize;
     }
 
     private static @Nullable Collapse collapse(Fields given) {

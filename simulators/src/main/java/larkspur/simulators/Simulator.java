@@ -71,20 +71,33 @@ public final class Simulator implements HttpHandler {
                 : new StockBranch(loop, books, peers, regions.own());
         steadyClock = new SteadyClock(clock, loop);
         routes.put(CLOCK, steadyClock::serve);
-        desk = new Desk(loop, steadyClock, random, books, conditions, keys, capacity, stockroom);
+        Callers callers = new Callers(books);
+        OpenCalls open = new OpenCalls();
+        desk = new Desk(loop, steadyClock, random, books, conditions, keys, capacity, stockroom, callers, open);
+        FenceRoutes fences =
+                new FenceRoutes(loop, random, books, conditions, capacity, callers, new CallLists(books, open));
+        routes.put("/v1/" + Operation.FENCE, fences::fence);
+        routes.put("/v1/" + Operation.FENCES, fences::fences);
+        routes.put("/v1/" + Operation.CALLS, fences::calls);
         for (Operation operation : provider.operations()) {
             operations.put("/v1/" + operation, operation);
             routes.put("/v1/" + operation, exchange -> probe(operation, exchange));
         }
         routes.put("/healthz", exchange -> exchange.respond(Answers.READY));
         routes.put(ALL + "regions", exchange -> Controls.get(exchange, () -> exchange.respond(Answers.json(regions))));
-        addControls(new Controls(provider, clock, books, conditions, keys, capacity), new Ledgers(books), stockroom);
+        addControls(
+                new Controls(provider, clock, books, conditions, keys, capacity),
+                new Ledgers(books),
+                stockroom,
+                callers);
     }
 
-    private void addControls(Controls controls, Ledgers ledgers, Stockroom stockroom) {
+    private void addControls(Controls controls, Ledgers ledgers, Stockroom stockroom, Callers callers) {
         AllRegions all = new AllRegions(regions, peers);
         addControl("faults", controls::faults, all::conditions);
         addControl("settings", controls::settings, all::conditions);
+        addControl("fences", exchange -> controls.delete(exchange, callers::loseFences), all::conditions);
+        addControl("positions", exchange -> controls.delete(exchange, callers::deletePositions), all::conditions);
         addControl("stats", controls::stats, all::stats);
         addControl("ledger", ledgers::json, all::ledger);
         addControl("stock-ledger", ledgers::stock, all::wholeLedger);

@@ -12,6 +12,10 @@ final class Stats {
     @JsonProperty
     final Map<Operation, Long> executed = new EnumMap<>(Operation.class);
 
+    /** Requests that install or list fences, or list calls. They are not among the calls. */
+    @JsonProperty
+    long fenceRequests;
+
     @JsonProperty
     long collapses;
 

@@ -18,7 +18,11 @@ public interface Store {
         STOCK,
         /** What regions have told each other about stock. */
         COUNTERS,
-        TOTALS
+        TOTALS,
+        /** Each caller's fence and highest position. */
+        CALLERS,
+        /** The numbers of ledger lines, by caller and position. */
+        POSITIONS
     }
 
     /** Nobody changes the bytes once they are handed over. */

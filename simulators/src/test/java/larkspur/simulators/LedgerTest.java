@@ -53,7 +53,7 @@ class LedgerTest {
         payment.capture("c", "a");
         payment.restart();
         assertThat(payment.get("/sim/stats").body()).isEqualTo(Rig.json("""
-                {'calls':4,'executed':{'authorize':1,'capture':0,'void':0},'collapses':0,'late_answers':0,
+                {'calls':4,'executed':{'authorize':1,'capture':0,'void':0},'fence_requests':0,'collapses':0,'late_answers':0,
                  'operations':{'authorize':2,'capture':1},'results':{'authorized':2,'refused':1}}"""));
     }
 

@@ -72,7 +72,7 @@ class PaymentTest {
         payment.pass(1e7);
         assertThat(payment.lookup().body()).isEqualTo(Rig.json("""
                 {'verdicts': [{'key':'a','operation':'authorize','result':'authorized','expires_at':'2027-01-12T09:30:00.000000Z'},
-                              {'key':'c','operation':'capture','result':'captured'}]}"""));
+                              {'key':'c','operation':'capture','result':'captured'}],'unanswered':[]}"""));
     }
 
     @Test

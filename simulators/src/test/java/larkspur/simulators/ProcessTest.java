@@ -54,11 +54,15 @@ class ProcessTest {
         start();
         send("PUT", "/sim/stock/A", "{'units':500}");
         send("POST", "/v1/lookup", "{'order':'o1','close':'closed'}");
+        send("POST", "/v1/fence", "{'caller':'shop','fence':'a','replaces':[''],'up_to':''}");
         for (int i = 0; i < 300; i++) {
             reserve("k" + i, PATIENCE);
         }
         process.destroyForcibly().waitFor();
         start();
+        assertThat(send("GET", "/v1/fences", "")).contains("\"fence\":\"a\",\"highest\":\"a-k99\"");
+        assertThat(Rig.json(send("GET", "/v1/calls?caller=shop", "")).get("calls"))
+                .hasSize(300);
         assertThat(reserve("k299", PATIENCE).headers().firstValue("idempotent-replayed"))
                 .contains("true");
         assertThat(reserve("closed", PATIENCE).body()).contains("blocked");
@@ -72,6 +76,7 @@ class ProcessTest {
     @Test
     void faultsReachTheSocket() throws Exception {
         start();
+        send("POST", "/v1/fence", "{'caller':'shop','fence':'a','replaces':[''],'up_to':''}");
         send("PUT", "/sim/faults", "[{'fault':'reset'}]");
         assertThatThrownBy(() -> reserve("a", PATIENCE))
                 .isInstanceOf(IOException.class)
@@ -129,7 +134,10 @@ class ProcessTest {
         HttpRequest.Builder request =
                 request("POST", "/v1/reserve", "{'order':'o1','customer':'c1','lines':[{'sku':'A','quantity':1}]}");
         return client.send(
-                request.header("Idempotency-Key", key).timeout(timeout).build(), HttpResponse.BodyHandlers.ofString());
+                request.headers("Idempotency-Key", key, "Caller", "shop", "Position", "a-" + key)
+                        .timeout(timeout)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
     }
 
     private String send(String method, String target, String body) throws IOException, InterruptedException {

@@ -20,6 +20,9 @@ final class Rig {
     static final Instant START = Instant.parse("2027-01-05T09:30:00Z");
 
     final Simulation simulation;
+    /** Of each later request. */
+    Headers headers = Headers.NONE;
+
     private final Provider provider;
     private final Store store;
     private Simulator simulator;
@@ -50,9 +53,9 @@ final class Rig {
 
     /** Returns when all that takes no time has happened. */
     Sent send(String method, String target, String key, String body) {
-        Headers headers = key == null ? Headers.NONE : Headers.of("idempotency-key", key);
+        Headers all = key == null ? headers : headers.with("idempotency-key", key);
         Sent sent = new Sent(
-                HttpRequest.of(method, target, headers, body.replace('\'', '"').getBytes(UTF_8)));
+                HttpRequest.of(method, target, all, body.replace('\'', '"').getBytes(UTF_8)));
         simulator.handle(sent);
         simulation.runFor(Duration.ZERO);
         return sent;

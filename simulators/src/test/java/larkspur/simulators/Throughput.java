@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -20,14 +21,17 @@ import larkspur.transport.NettyLoop;
 
 /**
  * Offers a running simulator an open-loop load of two calls an order, and prints every ten seconds what came back.
- * Arguments: its URL, payment or warehouse, calls a second, seconds. The rate rises for the first 30.
+ * Arguments: its URL, payment or warehouse, calls a second, seconds. The rate rises for the first 30. Each connection is a caller
+ * with a fence of its own.
  */
 final class Throughput {
     private static final double RAMP_S = 30;
+    private static final String FENCE = "00000000-00000001-0123456789abcdef";
 
     private final NettyLoop loop = new NettyLoop("throughput", Duration.ofMillis(2));
     private final SplittableRandom random = new SplittableRandom();
     private final Map<String, Long> answers = new TreeMap<>();
+    private final String lineage = id().replace("-", "");
     private final Http2Client[] clients = new Http2Client[12];
     private final boolean payment;
     private LongStream.Builder nanos = LongStream.builder();
@@ -42,12 +46,26 @@ final class Throughput {
     public static void main(String[] arguments) throws InterruptedException {
         Throughput load = new Throughput(URI.create(arguments[0]), arguments[1].equals("payment"));
         double ordersPerSecond = Double.parseDouble(arguments[2]) / 2;
+        load.loop.execute(load::installFences);
         load.loop.execute(() -> load.offer(load.loop.nanoTime(), ordersPerSecond));
         for (int second = 10; second <= Integer.parseInt(arguments[3]); second += 10) {
             Thread.sleep(Duration.ofSeconds(10));
             System.out.println(second + " s: " + load.loop.call(load::report).get());
         }
         load.loop.close();
+    }
+
+    private void installFences() {
+        for (int shard = 0; shard < clients.length; shard++) {
+            String body = "{\"caller\":\"%s\",\"fence\":\"%s\",\"replaces\":[\"\"],\"up_to\":\"\"}"
+                    .formatted(caller(shard), FENCE);
+            clients[shard].send(
+                    HttpRequest.post("/v1/fence", Headers.NONE, body.getBytes(UTF_8)), Duration.ofSeconds(30), _ -> {});
+        }
+    }
+
+    private String caller(int shard) {
+        return lineage + "/s" + shard + "/all/payment-r0";
     }
 
     private void offer(long startNanos, double ordersPerSecond) {
@@ -84,14 +102,16 @@ final class Throughput {
     private void call(String operation, String key, String body, Runnable next) {
         long sentNanos = loop.nanoTime();
         inFlight++;
-        HttpRequest request =
-                HttpRequest.post("/v1/" + operation, Headers.of("idempotency-key", key), body.getBytes(UTF_8));
-        clients[random.nextInt(clients.length)].send(request, Duration.ofSeconds(30), result -> {
-            inFlight--;
-            nanos.add(loop.nanoTime() - sentNanos);
-            answers.merge(describe(result), 1L, Long::sum);
-            next.run();
-        });
+        int shard = random.nextInt(clients.length);
+        String position = FENCE + "-00000001-" + HexFormat.of().toHexDigits(sentNanos >> 23);
+        Headers headers = Headers.of("idempotency-key", key, "caller", caller(shard), "position", position);
+        clients[shard].send(
+                HttpRequest.post("/v1/" + operation, headers, body.getBytes(UTF_8)), Duration.ofSeconds(30), result -> {
+                    inFlight--;
+                    nanos.add(loop.nanoTime() - sentNanos);
+                    answers.merge(describe(result), 1L, Long::sum);
+                    next.run();
+                });
     }
 
     /** The sorting is left to the caller's thread. */

@@ -2,6 +2,7 @@ package larkspur.simulators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import larkspur.transport.Headers;
 import org.junit.jupiter.api.Test;
 
 class WarehouseTest {
@@ -30,6 +31,21 @@ class WarehouseTest {
         assertThat(warehouse.undo("release", "u1", "r").result()).isEqualTo("released");
         assertThat(warehouse.undo("release", "u2", "r").result()).isEqualTo("nothing");
         assertThat(units("A")).isEqualTo("3");
+    }
+
+    @Test
+    void aCallThatWouldExecuteAfterItsDeadlineIsBlockedForGood() {
+        warehouse.headers =
+                Headers.of("execute-before", Rig.START.plusSeconds(5).toString());
+        assertThat(reserve("in time", line("A", 1))).isEqualTo("reserved");
+        warehouse.faults("{'fault':'late'}");
+        book("arrives in time", "12345");
+        warehouse.faults("");
+        warehouse.pass(40);
+        assertThat(reserve("arrives late", line("A", 1))).isEqualTo("blocked");
+        warehouse.headers = Headers.NONE;
+        assertThat(book("arrives in time", "12345").result()).isEqualTo("blocked");
+        assertThat(warehouse.lookup().verdicts()).containsExactly("in time reserved");
     }
 
     @Test

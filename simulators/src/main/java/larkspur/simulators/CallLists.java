@@ -1,0 +1,141 @@
+package larkspur.simulators;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import larkspur.simulators.Answers.Verdict;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the calls that a provider has heard: an order's for a look-up, and a caller's for a recovery. */
+final class CallLists {
+    /** Half of what a node reads of one answer. */
+    private static final int FULL_PAGE_BYTES = 128 << 10;
+
+    record OfOrder(List<Verdict> verdicts, List<Unanswered> unanswered) {}
+
+    record Unanswered(
+            String key, Operation operation, @Nullable String reason) {}
+
+    record Page(List<Entry> calls, @JsonInclude @Nullable String nextCursor) {}
+
+    /** @param key for a look-up, the key that it closed */
+    record Entry(
+            String position,
+            String order,
+            @Nullable String customer,
+            @Nullable String key,
+            Operation operation,
+            @Nullable Long amount,
+            @Nullable String currency,
+            @Nullable String clientKeyDigest,
+            @Nullable String reason,
+            @Nullable Verdict verdict) {}
+
+    private final Books books;
+    private final OpenCalls open;
+
+    CallLists(Books books, OpenCalls open) {
+        this.books = books;
+        this.open = open;
+    }
+
+    OfOrder ofOrder(String order) {
+        List<LedgerLine> lines = books.linesOf(order);
+        Map<String, Unanswered> unanswered = new LinkedHashMap<>();
+        lines.stream()
+                .filter(line -> line.result().wasLetIn())
+                .forEach(line -> add(unanswered, line.key(), line.operation(), line.contents()));
+        open.of(order).forEach(call -> add(unanswered, call.key(), call.operation(), call.contents()));
+        List<Verdict> verdicts = verdictsIn(lines);
+        verdicts.forEach(verdict -> unanswered.remove(verdict.key()));
+        return new OfOrder(verdicts, List.copyOf(unanswered.values()));
+    }
+
+    /** The caller's calls above a position, in the order of their positions. An empty cursor asks for the first page. */
+    Page ofCaller(String caller, String after, String cursor, int mostCalls) {
+        String prefix = caller + ' ';
+        // In the index a space ends each position, and "!" is the character after the space.
+        String from = prefix + (cursor.isEmpty() ? after + '!' : decode(cursor));
+        NavigableMap<String, Supplier<Entry>> found = new TreeMap<>();
+        open.from(caller).forEach(arrival -> found.put(arrival.indexKey(), () -> entry(arrival.request())));
+        books.positionsFrom(from, mostCalls + 1).forEach((key, seq) -> {
+            if (key.startsWith(prefix)) {
+                found.put(key, () -> entry(books.writtenLine(seq)));
+            }
+        });
+        List<Entry> page = new ArrayList<>();
+        int bytes = 0;
+        for (Map.Entry<String, Supplier<Entry>> next : found.tailMap(from).entrySet()) {
+            if (page.size() == mostCalls || bytes >= FULL_PAGE_BYTES) {
+                return new Page(page, encode(next.getKey().substring(prefix.length())));
+            }
+            page.add(next.getValue().get());
+            bytes += Json.bytes(page.getLast()).length;
+        }
+        return new Page(page, null);
+    }
+
+    private static void add(Map<String, Unanswered> calls, @Nullable String key, Operation operation, Contents body) {
+        if (key != null) {
+            calls.putIfAbsent(key, new Unanswered(key, operation, body.reason()));
+        }
+    }
+
+    private static List<Verdict> verdictsIn(List<LedgerLine> lines) {
+        return lines.stream()
+                .filter(line -> line.result().isVerdict() && !line.replayed())
+                .map(Verdict::of)
+                .toList();
+    }
+
+    private Entry entry(Request call) {
+        return entry(Objects.requireNonNull(call.stamp()).position(), call.key(), call.operation(), call.contents());
+    }
+
+    private Entry entry(LedgerLine line) {
+        return entry(Objects.requireNonNull(line.position()), line.key(), line.operation(), line.contents());
+    }
+
+    private Entry entry(String position, @Nullable String key, Operation operation, Contents body) {
+        return new Entry(
+                position,
+                body.order(),
+                body.customer(),
+                key == null ? body.close() : key,
+                operation,
+                body.amount(),
+                body.currency(),
+                body.clientKeyDigest(),
+                body.reason(),
+                verdictsIn(books.linesOf(body.order())).stream()
+                        .filter(verdict -> Objects.equals(verdict.key(), key))
+                        .findFirst()
+                        .map(Verdict::alone)
+                        .orElse(null));
+    }
+
+    private static String encode(String place) {
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(place.getBytes(US_ASCII));
+    }
+
+    private static String decode(String cursor) {
+        try {
+            String place = new String(Base64.getUrlDecoder().decode(cursor), US_ASCII);
+            if (place.matches("[!-~]+ [0-9a-f]{16}")) {
+                return place;
+            }
+        } catch (IllegalArgumentException _) {
+            // It is refused below, like any other text that no page gave.
+        }
+        throw new BadInput("cursor must be the next_cursor of an earlier page");
+    }
+}

@@ -1,0 +1,96 @@
+package larkspur.simulators;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Each caller's fence and highest position, and the two decisions that rest on them. */
+final class Callers {
+    /**
+     * What is stored of one caller. A text is empty if there is no such thing.
+     *
+     * @param deletedUpTo the highest position whose calls can no longer be listed
+     */
+    record Row(String caller, String fence, String highest, String deletedUpTo) {}
+
+    private final Books books;
+    private final Map<String, Row> rows = new HashMap<>();
+
+    Callers(Books books) {
+        this.books = books;
+        books.storedCallers().forEach(row -> rows.put(row.caller, row));
+    }
+
+    Row get(String caller) {
+        Row row = rows.get(caller);
+        return row == null ? new Row(caller, "", "", "") : row;
+    }
+
+    List<Row> fenced(String prefix) {
+        return rows.values().stream()
+                .filter(row -> row.caller.startsWith(prefix) && !row.fence.isEmpty())
+                .sorted(Comparator.comparing(Row::caller))
+                .toList();
+    }
+
+    /**
+     * Checks a call's fence and notes its position, as one step. Gives null if the call may go on. Callers from before fences
+     * send no position, and are served until the first fence.
+     */
+    @Nullable
+    Result admit(Request request) {
+        Stamp stamp = request.stamp();
+        if (stamp == null) {
+            return request.needsFence() && !rows.isEmpty() ? Result.INVALID : null;
+        }
+        Row row = get(stamp.caller());
+        if (row.fence.isEmpty() || !stamp.hasFence(row.fence)) {
+            return Result.FENCED;
+        }
+        if (stamp.position().compareTo(row.highest) > 0) {
+            rows.put(row.caller, new Row(row.caller, row.fence, stamp.position(), row.deletedUpTo));
+        }
+        return null;
+    }
+
+    /**
+     * Stores an admitted call's position in the batch that has its effect and its line. A crash before that leaves none of the
+     * three, as if the call had never arrived.
+     */
+    void store(Arrival arrival, long seq) {
+        books.putCaller(get(Objects.requireNonNull(arrival.request().stamp()).caller()));
+        books.putPosition(arrival, seq);
+    }
+
+    /** Returns whether the caller now has that fence. */
+    boolean install(String caller, String fence, List<String> replaces, String upTo) {
+        Row row = get(caller);
+        if (replaces.contains(row.fence) && row.highest.compareTo(upTo) <= 0) {
+            put(new Row(caller, fence, row.highest, row.deletedUpTo));
+        }
+        return get(caller).fence.equals(fence);
+    }
+
+    /** As when an adapter's database has been restored. */
+    void loseFences() {
+        changeAll(row -> new Row(row.caller, "", row.highest, row.deletedUpTo));
+    }
+
+    /** As when an adapter has deleted its old rows, and kept each caller's highest position. */
+    void deletePositions() {
+        changeAll(row -> new Row(row.caller, row.fence, row.highest, row.highest));
+    }
+
+    private void changeAll(UnaryOperator<Row> change) {
+        rows.values().stream().map(change).toList().forEach(this::put);
+    }
+
+    private void put(Row row) {
+        rows.put(row.caller, row);
+        books.putCaller(row);
+    }
+}
