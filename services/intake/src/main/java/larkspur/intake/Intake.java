@@ -41,6 +41,7 @@ import larkspur.intake.v1.Verb;
 import larkspur.rules.Answerer;
 import larkspur.rules.Layout;
 import larkspur.rules.Message;
+import larkspur.rules.RecoveryRow;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
@@ -211,6 +212,7 @@ public final class Intake implements Answerer<Request, Reply> {
                 storefront.turnFeed(tx);
                 yield Reply.newBuilder().setFeedPage(FeedOutbox.read(tx, request.getReadFeed()));
             }
+            case RECOVER -> Reply.newBuilder().setRecovery(RecoveryRow.answer(tx, request.getRecover()));
             case CHORE -> chores.answer(tx, request.getChore());
             case BORROW -> Reply.newBuilder().setLoan(loans.lend(tx, request.getBorrow()));
             case TAKE_LOAN -> {
