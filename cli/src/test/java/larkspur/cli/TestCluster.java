@@ -114,6 +114,23 @@ final class TestCluster implements AutoCloseable {
                 .start();
     }
 
+    /** Starts {@link #editedCommand}, whose output replaces the node's log. */
+    Process startEdited(int node, UnaryOperator<String> edit) throws IOException {
+        return editedCommand(node, edit)
+                .redirectErrorStream(true)
+                .redirectOutput(Path.of(node(node).path("log").asString()).toFile())
+                .start();
+    }
+
+    /** A node's command, with each of its words edited. */
+    ProcessBuilder editedCommand(int node, UnaryOperator<String> edit) {
+        return Run.command(command(node).stream().skip(1).map(edit).toArray(String[]::new));
+    }
+
+    Path dataDir(int node) {
+        return Path.of(node(node).path("data_dir").asString());
+    }
+
     void awaitReady(int node) {
         URI readyz = url(node).resolve("/readyz");
         await().atMost(Run.PATIENCE).until(() -> Api.isOk(readyz));
