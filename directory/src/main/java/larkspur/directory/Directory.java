@@ -56,6 +56,7 @@ public final class Directory {
     private final Inquiry inquiry;
     private final ColdStartWait wait;
     private final ColdStarts coldStarts;
+    private final RestoreCount restores;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
     private final Set<Integer> rivals = new HashSet<>();
 
@@ -86,10 +87,14 @@ public final class Directory {
         this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
+        this.restores = new RestoreCount(self.disk());
     }
 
     private Stamp stamp() {
-        return vetting.stamp().toBuilder().setOnHold(inquiry.isHolding()).build();
+        return vetting.stamp().toBuilder()
+                .setOnHold(inquiry.isHolding())
+                .setRestores(restores.count())
+                .build();
     }
 
     private void setGates() {
@@ -141,6 +146,11 @@ public final class Directory {
         return isConfirmed()
                 ? Optional.empty()
                 : Optional.of("Since it started, this node has heard from nobody whose map is known to be current.");
+    }
+
+    /** See {@link RestoreCount}. */
+    public int restores() {
+        return restores.count();
     }
 
     /** This node's map, which changes in place. */
@@ -342,6 +352,7 @@ public final class Directory {
     }
 
     private void confirmBy(Stamp stamp) {
+        restores.raiseTo(stamp.getRestores());
         vetting.confirmBy(stamp);
         if (isConfirmed()) {
             wait.end();

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
+import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.Seat;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
@@ -27,7 +28,7 @@ import larkspur.storage.StoreFolder;
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|revoked-keys|regions|welcome)(\\.new)?|map|rebuilding|on-hold|upgraded|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|revoked-keys|regions|welcome)(\\.new)?|map|rebuilding|on-hold|upgraded|restored|restores|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
 
@@ -59,6 +60,16 @@ public final class DataFolder {
         Folders.makeDurable(folder.resolve(STORES));
         FileDisk.replace(folder.resolve(ClusterId.FILE), ClusterId.lineOf(id).getBytes(US_ASCII));
         return id;
+    }
+
+    /**
+     * Marks a copied folder as restored, while no node runs on it. Once a node has started on it, each shard of its cluster closes,
+     * and stays closed until it is recovered. Marking several of a backup's folders, or one of them twice, closes the shards only once.
+     */
+    public static void markRestored(Path folder) {
+        try (FileDisk disk = new FileDisk(folder)) {
+            RestoreCount.mark(disk);
+        }
     }
 
     /** Reads which cluster and history it is of. */

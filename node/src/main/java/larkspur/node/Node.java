@@ -130,7 +130,8 @@ public record Node(
                 own.poisonCustomer()
                         .map(customer -> poisoned(world, customer))
                         .orElse(world)
-                        .withProviderTime(clocks),
+                        .withProviderTime(clocks)
+                        .withLineage(new ClusterLineage(directory, own.clusterSecret())),
                 stores,
                 placement,
                 shard -> participants(intake, payment.of(shard), warehouse.of(shard), retryBudget));

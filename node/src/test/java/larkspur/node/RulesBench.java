@@ -68,6 +68,7 @@ final class RulesBench {
     boolean shortOfDisk;
     int shard;
     int incarnation = 1;
+    int timeline;
 
     RulesBench(long seed, long backlogLimit) {
         random = new Random(seed);
@@ -360,6 +361,11 @@ final class RulesBench {
         @Override
         public void lookUpAt(int provider, Subject subject, long token) {
             lookUps.add(subject);
+        }
+
+        @Override
+        public int timeline() {
+            return timeline;
         }
 
         @Override

@@ -17,11 +17,11 @@ import larkspur.platform.Buckets;
 import larkspur.rules.Call;
 import larkspur.rules.Subject;
 import larkspur.saga.calls.Provider;
+import larkspur.saga.fence.Origin;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
-import org.jspecify.annotations.Nullable;
 
 /** The payment provider or the warehouse, over the API of docs/providers.md. Whatever is not certain is in doubt. */
 public final class HttpProvider implements Provider {
@@ -60,7 +60,7 @@ public final class HttpProvider implements Provider {
     }
 
     @Override
-    public void send(Subject order, Call call, Consumer<Answer> callback) {
+    public void send(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
         String id = new OrderRef(order.key()).id();
         String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
         String key = call.key().text(id, call.operation());
@@ -80,15 +80,19 @@ public final class HttpProvider implements Provider {
     }
 
     @Override
-    public void close(Subject order, Call call, Consumer<Answer> callback) {
+    public void close(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
         String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
         lookUp(order, key, json -> verdicts.find(json, key), callback);
     }
 
     @Override
-    public void lookUp(Subject order, @Nullable Call closing, Consumer<Answer> callback) {
-        String id = new OrderRef(order.key()).id();
-        lookUp(order, closing == null ? "" : closing.key().text(id, closing.operation()), verdicts::list, callback);
+    public void lookUp(Subject order, Consumer<Answer> callback) {
+        lookUp(order, "", verdicts::list, callback);
+    }
+
+    @Override
+    public void closeAndLookUp(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
+        lookUp(order, call.key().text(new OrderRef(order.key()).id(), call.operation()), verdicts::list, callback);
     }
 
     @Override
@@ -159,7 +163,8 @@ public final class HttpProvider implements Provider {
         });
     }
 
-    private int regionOf(Subject order) {
+    @Override
+    public int regionOf(Subject order) {
         return Buckets.shardOf(new OrderRef(order.key()).bucket(), regions.size());
     }
 

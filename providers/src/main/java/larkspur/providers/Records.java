@@ -18,6 +18,7 @@ import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.calls.Provider.Answer;
+import larkspur.saga.fence.Origin;
 import larkspur.transport.HttpClient;
 
 /** The records that one address leads to. Its methods block, and throw if the provider gives no usable answer. */
@@ -36,7 +37,7 @@ public final class Records {
     public boolean contain(KnownCall call) throws IOException {
         Subject order = new Subject(
                 OrderRef.parse(call.customer(), call.order()).orElseThrow().key());
-        Answer answer = await(then -> provider.lookUp(order, null, then));
+        Answer answer = await(then -> provider.lookUp(order, then));
         if (answer instanceof Provider.Listed(List<Verdict> verdicts)) {
             return verdicts.stream().anyMatch(verdict -> verdict.getKey().equals(call.key()));
         }
@@ -53,7 +54,7 @@ public final class Records {
         OrderRef order = OrderRef.of(customer, random.nextLong(Long.MAX_VALUE));
         CallKey key = CallKey.after(0);
         Call call = new Call(undo, CallRequest.toUndo(key), key, 0, Call.Doubt.NONE, 0, 0);
-        Answer answer = await(then -> provider.send(new Subject(order.key()), call, then));
+        Answer answer = await(then -> provider.send(new Subject(order.key()), call, new Origin("", ""), then));
         if (answer instanceof Provider.Decided) {
             return new KnownCall(order.id(), customer, key.text(order.id(), undo));
         }

@@ -23,6 +23,7 @@ import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.calls.Provider.Answer;
+import larkspur.saga.fence.Origin;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpProviderTest {
+    private static final Origin ORIGIN = new Origin("caller", "position");
     private static final Basket BASKET = Basket.newBuilder()
             .addLines(Line.newBuilder().setSku("TEA\"POT").setQuantity(2).setUnitPrice(5))
             .setShipTo(Address.newBuilder()
@@ -75,20 +77,21 @@ class HttpProviderTest {
             value = {"Thu, 01 Jan 1970 00:00:09 GMT; false", "Thu, 01 Jan 1970 00:00:10 GMT; true", "soon; false"})
     void theDateOfABlockedCallTellsWhetherItWasLate(String date, boolean late) {
         answering(new HttpResponse(200, Headers.of("date", date), "{\"result\":\"blocked\"}".getBytes(UTF_8)))
-                .send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(10_000)), answers::add);
+                .send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(10_000)), ORIGIN, answers::add);
         assertThat(answers).containsExactly(new Provider.Blocked(late));
     }
 
     @Test
     void eachProviderIsToldOnlyWhatItNeeds() {
         Provider provider = answering(new HttpClient.NotSent("down"));
-        provider.send(ORDER, AUTHORIZE, answers::add);
-        provider.send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(0)), answers::add);
+        provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        provider.send(ORDER, call(Operation.BOOK, CallRequest.onHoldUntil(0)), ORIGIN, answers::add);
         provider.send(
                 ORDER,
                 call(Operation.CAPTURE, CallRequest.toPay(0, "USD", "").aimedAt(new CallKey(1, "k0"))),
+                ORIGIN,
                 answers::add);
-        provider.close(ORDER, AUTHORIZE, answers::add);
+        provider.close(ORDER, AUTHORIZE, ORIGIN, answers::add);
 
         assertThat(sent)
                 .map(request -> request.path() + " "
@@ -120,7 +123,7 @@ class HttpProviderTest {
             })
     void aRefusalIsCertainOnlyIfItNamesTheKey(String body, boolean inDoubt) {
         for (int status : List.of(400, 429, 503)) {
-            answering(response(status, body)).send(ORDER, AUTHORIZE, answers::add);
+            answering(response(status, body)).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         }
         String down = "/v1/authorize was answered 503";
         assertThat(answers)
@@ -133,7 +136,7 @@ class HttpProviderTest {
     @ParameterizedTest
     @ValueSource(ints = {409, 422, 500, 502})
     void otherStatusesAreInDoubtWhateverTheySay(int status) {
-        answering(response(status, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, answers::add);
+        answering(response(status, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers).hasExactlyElementsOfTypes(Provider.InDoubt.class);
     }
 
@@ -153,10 +156,10 @@ class HttpProviderTest {
             })
     void aHoldWithNoReadableEndIsNotTakenAndTheFieldIsNamed(String field) {
         String verdict = "{'key':'k1','result':'authorized'," + field + "}";
-        answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, verdict)).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         Provider listing = answering(response(200, "{'verdicts':[" + verdict + "]}"));
-        listing.close(ORDER, AUTHORIZE, answers::add);
-        listing.lookUp(ORDER, null, answers::add);
+        listing.close(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        listing.lookUp(ORDER, answers::add);
         assertThat(answers)
                 .hasExactlyElementsOfTypes(Provider.InDoubt.class, Provider.Unusable.class, Provider.Unusable.class)
                 .allMatch(answer -> answer.toString().contains("expires_at"));
@@ -171,7 +174,7 @@ class HttpProviderTest {
     })
     void anyTimeOfRfc3339IsReadAndOnlyAHoldNeedsOne(String result, String time, long millis) {
         answering(response(200, "{'result':'" + result + "','expires_at':'" + time + "'}"))
-                .send(ORDER, AUTHORIZE, answers::add);
+                .send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers)
                 .containsExactly(new Provider.Decided(Verdict.newBuilder()
                         .setResult(result)
@@ -184,8 +187,8 @@ class HttpProviderTest {
     void aBookingStandsHoweverLongItsTrackingNumber(int letters, boolean kept) {
         String number = "é".repeat(letters);
         String verdict = "{'key':'k1','result':'booked','tracking_number':'" + number + "'}";
-        answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
-        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, verdict)).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers)
                 .hasSize(2)
                 .containsOnly(new Provider.Decided(Verdict.newBuilder()
@@ -212,8 +215,8 @@ class HttpProviderTest {
                 "{'verdicts':[{}]}"
             })
     void anUnreadableAnswerLeavesTheCallInDoubt(String body) {
-        answering(response(200, body)).send(ORDER, AUTHORIZE, answers::add);
-        answering(response(200, body)).close(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, body)).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(200, body)).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers).hasExactlyElementsOfTypes(Provider.InDoubt.class, Provider.Unusable.class);
     }
 
@@ -221,8 +224,8 @@ class HttpProviderTest {
     @ValueSource(strings = {"result", "key", "operation"})
     void anOversizedFieldLeavesTheCallInDoubt(String field) {
         String verdict = "{'key':'k1','result':'booked','" + field + "':'" + "é".repeat(128) + "'}";
-        answering(response(200, verdict)).send(ORDER, AUTHORIZE, answers::add);
-        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, verdict)).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         String error = "the answer's " + field + " is larger than 255 bytes";
         assertThat(answers).containsExactly(new Provider.InDoubt(error), new Provider.Unusable(error));
     }
@@ -231,7 +234,7 @@ class HttpProviderTest {
     void anOversizedListIsNotCutShort() {
         String verdict = "{'key':'k0','result':'declined'}";
         answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))
-                .close(ORDER, AUTHORIZE, answers::add);
+                .close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers)
                 .containsExactly(new Provider.Unusable("the answer's list of verdicts is larger than 65536 bytes"));
     }
@@ -240,8 +243,9 @@ class HttpProviderTest {
     void closingAdoptsOnlyTheVerdictOfItsOwnKey() {
         String other = "{'key':'k0','result':'declined'}";
         String own = "{'key':'k1','result':'authorized','expires_at':'1970-01-01T00:00:01Z','new_field':1}";
-        answering(response(200, "{'verdicts':[" + other + "]}")).close(ORDER, AUTHORIZE, answers::add);
-        answering(response(200, "{'verdicts':[" + other + "," + own + "]}")).close(ORDER, AUTHORIZE, answers::add);
+        answering(response(200, "{'verdicts':[" + other + "]}")).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(200, "{'verdicts':[" + other + "," + own + "]}"))
+                .close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         assertThat(answers)
                 .containsExactly(
                         new Provider.Blocked(),
@@ -261,8 +265,8 @@ class HttpProviderTest {
                 })
                 .toList();
         Provider provider = new HttpProvider(regions, regions.subList(0, 3), Duration.ofSeconds(1));
-        provider.send(ORDER, AUTHORIZE, answers::add);
-        provider.close(ORDER, AUTHORIZE, answers::add);
+        provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        provider.close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         List<Boolean> pings = new ArrayList<>();
         provider.ping(Operation.AUTHORIZE, pings::add);
         new HttpProvider(regions, regions.subList(2, 4), Duration.ofSeconds(1)).ping(Operation.AUTHORIZE, pings::add);

@@ -10,6 +10,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.replication.v1.ColdStart;
+import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Membership;
 import larkspur.replication.v1.Room;
 import larkspur.storage.Draft;
@@ -44,6 +45,8 @@ final class LeaderStore implements Store {
     private List<Runnable> tasks = new ArrayList<>();
     private @Nullable ByteString change;
     private long lastIndex;
+    private LogPosition lastWrite;
+    private boolean writing;
     private boolean wantsSeal;
     private boolean wantsConfirmation;
     private boolean held;
@@ -61,6 +64,7 @@ final class LeaderStore implements Store {
         this.unwritten = coldStart ? gate.coldStart() : null;
         this.requestSeal = requestSeal;
         this.lastIndex = rows.applied().index();
+        this.lastWrite = LastWriteRow.read(draft);
     }
 
     void handTo(Function<Store, Leader> onLeading) {
@@ -119,6 +123,7 @@ final class LeaderStore implements Store {
 
     private void write(Kind kind, ByteString key, ByteString value) {
         joinTick();
+        writing = true;
         draft.write(kind, key, value);
     }
 
@@ -142,6 +147,11 @@ final class LeaderStore implements Store {
     @Override
     public boolean isColdStart() {
         return coldStart;
+    }
+
+    @Override
+    public LogPosition lastWrite() {
+        return lastWrite;
     }
 
     @Override
@@ -192,9 +202,13 @@ final class LeaderStore implements Store {
             return;
         }
         leader.sealing();
-        if (unwritten != null && draft.uncommittedBytes() > 0) {
-            ColdStartRow.write(draft, unwritten);
-            unwritten = null;
+        if (writing) {
+            writing = false;
+            LastWriteRow.write(draft, Positions.write(consensus.term(), lastIndex + 1));
+            if (unwritten != null) {
+                ColdStartRow.write(draft, unwritten);
+                unwritten = null;
+            }
         }
         ByteString effects = draft.seal();
         Future<?> confirmation = null;
@@ -220,6 +234,7 @@ final class LeaderStore implements Store {
     void commit(Position entry) {
         if (change == null) {
             draft.commit(entry);
+            lastWrite = Positions.write(entry);
         } else {
             rows.apply(change, entry);
             change = null;

@@ -2,6 +2,7 @@ package larkspur.replication;
 
 import com.google.protobuf.ByteString;
 import java.util.function.BiPredicate;
+import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ public interface Store {
      * old copies, which nothing on them can show. The next leader is told the same, unless this one's first write commits.
      */
     boolean isColdStart();
+
+    /** The last committed entry that holds a write, which a term's first entry and a change of members don't. Its index is 0 if there is none. */
+    LogPosition lastWrite();
 
     /** The size of the writes that have not committed, for back-pressure. */
     long uncommittedBytes();

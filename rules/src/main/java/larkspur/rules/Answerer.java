@@ -49,6 +49,11 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
         return false;
     }
 
+    /** Whether a closed shard serves it, as it must a request to recover. Any other is answered as unavailable. */
+    default boolean isServedWhileClosed(Q request) {
+        return false;
+    }
+
     Parser<Q> requests();
 
     Parser<R> replies();

@@ -51,6 +51,9 @@ public interface Transaction extends Rows {
      */
     int incarnation();
 
+    /** From 0, and higher after each recovery of the shard. What was written in an earlier timeline may have been lost since. */
+    int timeline();
+
     /** Whether this service, or one of its subscribers, is known to have been restored by itself in this shard. Its streams have then stopped. */
     boolean hasLostEvents(String service);
 

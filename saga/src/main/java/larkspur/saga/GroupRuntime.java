@@ -2,13 +2,18 @@ package larkspur.saga;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.saga.calls.Dispatcher;
+import larkspur.saga.fence.GroupFence;
+import larkspur.saga.fence.Region;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
+import larkspur.saga.transactions.Header;
 import larkspur.saga.transactions.Surroundings;
 
 /**
@@ -19,9 +24,15 @@ final class GroupRuntime implements Store.Leader {
     private final GroupStore group;
     private final List<ServiceRuntime> services;
 
-    GroupRuntime(Surroundings world, LeaderRouter router, Store store, List<ServiceRuntime.Setup> setups) {
+    GroupRuntime(Surroundings world, LeaderRouter router, GroupId id, Store store, List<ServiceRuntime.Setup> setups) {
         LocalDelivery local = new LocalDelivery();
-        this.group = new GroupStore(store, () -> setups.getFirst().share().stores(), local::drain);
+        boolean hasData = setups.stream()
+                .anyMatch(setup ->
+                        Header.isIn(store, setup.participant().service().number()));
+        GroupFence fence =
+                new GroupFence(store, id, world.loop(), world.random(), world.lineage(), regionsOf(setups), hasData);
+        this.group =
+                new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);
         this.services = setups.stream()
                 .map(setup -> new ServiceRuntime(world, router, group, local, setup))
                 .toList();
@@ -64,6 +75,16 @@ final class GroupRuntime implements Store.Leader {
     public void deposed() {
         group.depose();
         services.forEach(ServiceRuntime::deposed);
+    }
+
+    /** Services that call the same provider are one caller there. */
+    private static List<Region> regionsOf(List<ServiceRuntime.Setup> setups) {
+        Map<String, Region> byName = new TreeMap<>();
+        setups.stream()
+                .flatMap(setup -> setup.participant().outlet().stream())
+                .flatMap(outlet -> outlet.provider().regions().stream())
+                .forEach(region -> byName.putIfAbsent(region.name(), region));
+        return List.copyOf(byName.values());
     }
 
     private ServiceRuntime numbered(int number) {

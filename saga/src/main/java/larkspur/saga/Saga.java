@@ -99,7 +99,7 @@ public final class Saga {
                         inheritance(id)));
             }
         }
-        GroupRuntime runtime = new GroupRuntime(world, router, store, setups);
+        GroupRuntime runtime = new GroupRuntime(world, router, group, store, setups);
         runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
         return runtime;
     }

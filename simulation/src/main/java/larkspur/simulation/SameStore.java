@@ -3,6 +3,7 @@ package larkspur.simulation;
 import com.google.protobuf.ByteString;
 import java.util.function.BiPredicate;
 import larkspur.replication.Store;
+import larkspur.replication.v1.LogPosition;
 import org.jspecify.annotations.Nullable;
 
 /** A store that passes everything on, for subclasses to change one thing. */
@@ -76,5 +77,10 @@ class SameStore implements Store {
     @Override
     public boolean isColdStart() {
         return inner.isColdStart();
+    }
+
+    @Override
+    public LogPosition lastWrite() {
+        return inner.lastWrite();
     }
 }

@@ -33,6 +33,7 @@ import larkspur.saga.Participant;
 import larkspur.saga.Saga;
 import larkspur.saga.calls.LedgerSource;
 import larkspur.saga.calls.Provider;
+import larkspur.saga.fence.Origin;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
@@ -285,19 +286,24 @@ class LoyaltyTest {
                 Map.of("authorize", "authorized", "capture", "captured", "reserve", "reserved", "book", "booked");
 
         @Override
-        public void send(Subject subject, Call call, Consumer<Answer> callback) {
+        public void send(Subject subject, Call call, Origin origin, Consumer<Answer> callback) {
             var verdict =
                     Verdict.newBuilder().setResult(RESULTS.get(call.operation().word()));
             loop.execute(() -> callback.accept(new Decided(verdict.build())));
         }
 
         @Override
-        public void close(Subject subject, Call call, Consumer<Answer> callback) {
-            send(subject, call, callback);
+        public void close(Subject subject, Call call, Origin origin, Consumer<Answer> callback) {
+            send(subject, call, origin, callback);
         }
 
         @Override
-        public void lookUp(Subject subject, Call call, Consumer<Answer> callback) {
+        public void closeAndLookUp(Subject subject, Call call, Origin origin, Consumer<Answer> callback) {
+            lookUp(subject, callback);
+        }
+
+        @Override
+        public void lookUp(Subject subject, Consumer<Answer> callback) {
             loop.execute(() -> callback.accept(new Listed(List.of())));
         }
 

@@ -9,6 +9,7 @@ import larkspur.rules.Call;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider.Answer;
+import larkspur.saga.fence.Origin;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Gate.Result;
 import larkspur.saga.transactions.Failures;
@@ -82,7 +83,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Decided _, Provider.Listed _, Provider.Invalid _ -> Result.ANSWERED;
             case Provider.Blocked _ -> Result.LOOKED_UP;
             case Provider.Throttled _ -> Result.THROTTLED;
-            case Provider.Refused _, Provider.InDoubt _, Provider.Unusable _ -> Result.FAILED;
+            case Provider.Refused _, Provider.InDoubt _, Provider.Unusable _, Provider.Fenced _ -> Result.FAILED;
         };
     }
 
@@ -101,8 +102,9 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         } else {
             stage = Stage.SENT;
             permit.sent();
-            dispatcher.lateCalls().watch(task);
-            outlet.provider().send(task.subject, task.call, this);
+            Origin origin = dispatcher.fences.originOf(task.subject);
+            dispatcher.lateCalls().watch(task, origin);
+            outlet.provider().send(task.subject, task.call, origin, this);
         }
     }
 
@@ -153,7 +155,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     private void close(Runnable ifNotExecuted) {
         stage = Stage.SENT;
         permit.sent();
-        outlet.provider().close(task.subject, task.call, answer -> {
+        outlet.provider().close(task.subject, task.call, dispatcher.fences.originOf(task.subject), answer -> {
             if (answer instanceof Provider.Blocked && store.isCurrent()) {
                 task.unusableSince = 0;
                 settled();
@@ -184,7 +186,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         task.call = task.call.closing();
         permit.countLookup();
         permit.sent();
-        outlet.provider().lookUp(task.subject, task.call, answer -> {
+        outlet.provider().closeAndLookUp(task.subject, task.call, dispatcher.fences.originOf(task.subject), answer -> {
             if (!(answer instanceof Provider.Listed(List<Verdict> own))) {
                 end(answer, true);
             } else if (store.isCurrent() && store.backpressure().hasRoom()) {
@@ -275,7 +277,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             case Provider.Refused _ -> !lookedUp;
             case Provider.Throttled(boolean inDoubt) -> !lookedUp && !inDoubt;
             case Provider.Invalid(String _, boolean inDoubt) -> !lookedUp && !inDoubt;
-            case Provider.InDoubt _, Provider.Unusable _, Provider.Listed _ -> false;
+            case Provider.InDoubt _, Provider.Unusable _, Provider.Listed _, Provider.Fenced _ -> false;
         };
     }
 
@@ -327,6 +329,10 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
                 fail(error, ownFault);
             }
             case Provider.Unusable(String error) -> lookUpFailed(error, () -> fail(error, ownFault));
+            case Provider.Fenced _ -> {
+                task.call = task.call.withDoubt(true);
+                fail("the provider does not hold this shard's fence", false);
+            }
             case Provider.Listed _ -> throw new IllegalStateException("a list answered a call");
         }
     }

@@ -57,6 +57,7 @@ public final class Dispatcher {
     private final LaterSteps laterSteps;
     private final Scouting scouting;
     private final LateCalls lateCalls;
+    final ProviderFences fences;
     private final List<Task> arrivals = new ArrayList<>();
     private final long beganMillis;
     private boolean polling;
@@ -82,6 +83,7 @@ public final class Dispatcher {
         this.catchUp = new CatchUp(store.world().loop().nanoTime());
         this.laterSteps = new LaterSteps(store);
         this.scouting = new Scouting(store, outlet);
+        this.fences = new ProviderFences(store.fence(), outlet.provider());
         this.lateCalls = new LateCalls(store, outlet.provider());
         caller.followUpOperations().forEach(operation -> operations.add(new Lanes(store, outlet, operation)));
         this.forward = new Lanes(store, outlet, caller.forwardOperation());

@@ -7,6 +7,7 @@ import java.util.Map;
 import larkspur.platform.Loop;
 import larkspur.rules.Call;
 import larkspur.rules.Subject;
+import larkspur.saga.fence.Origin;
 import larkspur.saga.transactions.ServiceStore;
 
 /**
@@ -36,7 +37,7 @@ final class LateCalls {
     }
 
     /** The task's call is leaving. Its key is closed even if this term ends first, which is safe whoever does it. */
-    void watch(Task task) {
+    void watch(Task task, Origin origin) {
         Subject subject = task.subject;
         Call call = task.call;
         if (call.deadline() == 0) {
@@ -47,7 +48,7 @@ final class LateCalls {
         if (millis < HORIZON_MILLIS && bytes < MOST_BYTES / store.share().stores()) {
             Loop.Timer timer = store.world().loop().schedule(Duration.ofMillis(millis + GRACE_MILLIS), () -> {
                 forget(subject);
-                provider.close(subject, call, _ -> {});
+                provider.close(subject, call, origin, _ -> {});
             });
             watches.put(subject.key(), new Watch(timer, task.bytes()));
             bytes += task.bytes();

@@ -87,7 +87,7 @@ final class LookUp {
         }
         Leg leg = legs.removeFirst();
         leg.permit.sent();
-        leg.provider.lookUp(subject, null, answer -> {
+        leg.provider.lookUp(subject, answer -> {
             leg.permit.finish(CallAttempt.resultOf(answer));
             if (answer instanceof Provider.Listed listed) {
                 verdicts.addAll(listed.verdicts());

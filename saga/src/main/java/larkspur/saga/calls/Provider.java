@@ -1,22 +1,38 @@
 package larkspur.saga.calls;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import larkspur.rules.Call;
+import larkspur.rules.Fence;
 import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
-import org.jspecify.annotations.Nullable;
+import larkspur.saga.fence.Origin;
+import larkspur.saga.fence.Region;
 
 /** An outside system. Each method makes one request, never repeats it, and calls back once, later, on the loop. */
 public interface Provider {
     /** Makes the call under its key. */
-    void send(Subject subject, Call call, Consumer<Answer> callback);
+    void send(Subject subject, Call call, Origin origin, Consumer<Answer> callback);
 
     /** Closes the call's key for good: the answer is its verdict, or {@link Blocked} if it had none. */
-    void close(Subject subject, Call call, Consumer<Answer> callback);
+    void close(Subject subject, Call call, Origin origin, Consumer<Answer> callback);
 
-    /** Asks for all the subject's verdicts, which are {@link Listed}. If a call is given, it first closes that call's key. */
-    void lookUp(Subject subject, @Nullable Call closing, Consumer<Answer> callback);
+    /** Asks for all the subject's verdicts, which are {@link Listed}. */
+    void lookUp(Subject subject, Consumer<Answer> callback);
+
+    /** The same, but it first closes the call's key. */
+    void closeAndLookUp(Subject subject, Call call, Origin origin, Consumer<Answer> callback);
+
+    /** The regions that have the subjects which this object is used for. */
+    default List<Region> regions() {
+        return List.of();
+    }
+
+    /** The {@linkplain Region#number number} of the subject's region. */
+    default int regionOf(Subject subject) {
+        return 0;
+    }
 
     /** Asks, with no effect, whether an operation would be served. */
     void ping(Call.Operation operation, Consumer<Boolean> callback);
@@ -68,4 +84,12 @@ public interface Provider {
 
     /** This request may have executed, or may yet. */
     record InDoubt(String error) implements Answer {}
+
+    /**
+     * The provider does not hold the sender's fence.
+     *
+     * @param current the one that it holds
+     * @param inDoubt as for {@link Throttled}
+     */
+    record Fenced(Optional<Fence> current, boolean inDoubt) implements Answer {}
 }

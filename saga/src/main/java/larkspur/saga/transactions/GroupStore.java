@@ -2,11 +2,13 @@ package larkspur.saga.transactions;
 
 import java.util.function.IntSupplier;
 import larkspur.replication.Store;
+import larkspur.saga.fence.GroupFence;
 import larkspur.saga.flow.Backpressure;
 
 /** A Raft group's store during one term of leadership, and what the services on it share: the open entry and the slots. */
 public final class GroupStore {
     private final Store store;
+    private final GroupFence fence;
     private final Scratch scratch = new Scratch();
     private final Slots slots;
     private final Backpressure backpressure;
@@ -17,12 +19,17 @@ public final class GroupStore {
     private boolean current = true;
 
     /** @param afterTransaction hands on the events that a transaction has published. It is not called for those that it runs */
-    public GroupStore(Store store, IntSupplier groupsLed, Runnable afterTransaction) {
+    public GroupStore(Store store, GroupFence fence, IntSupplier groupsLed, Runnable afterTransaction) {
         this.store = store;
+        this.fence = fence;
         this.afterTransaction = afterTransaction;
         this.slots = new Slots(store, this::requestSeal);
         this.backpressure = new Backpressure(store, slots::unsealedBytes, groupsLed, 1);
         this.onSmallRequests = new Backpressure(store, slots::unsealedBytes, groupsLed, 2);
+    }
+
+    public GroupFence fence() {
+        return fence;
     }
 
     public Slots slots() {
@@ -53,6 +60,7 @@ public final class GroupStore {
 
     public void depose() {
         current = false;
+        fence.depose();
     }
 
     void apply(OpenTransaction transaction) {

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import larkspur.platform.Loop;
+import larkspur.replication.Store;
+import larkspur.rules.Bytes;
 import larkspur.rules.Rows;
 import larkspur.rules.Table;
 import larkspur.saga.v1.OutboxBounds;
@@ -73,6 +75,11 @@ public final class Header {
         Arrays.setAll(acknowledged, subscriber -> subscriber < heard.size() ? heard.get(subscriber) : 0);
         Arrays.setAll(marks, sender -> sender < row.getInboxMarksCount() ? row.getInboxMarks(sender) : 0);
         change();
+    }
+
+    /** Whether a leader has ever run the service with this number on the group. */
+    public static boolean isIn(Store group, int service) {
+        return group.get(Bytes.ofByte(TableByte.of(service, HEADER.name()))) != null;
     }
 
     public long elapsedMillis() {

@@ -227,6 +227,11 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public int timeline() {
+        return store.fence().fence().timeline();
+    }
+
+    @Override
     public List<Envelope> parked(ByteString subject) {
         return ParkedMessages.of(this, subject);
     }

@@ -10,6 +10,7 @@ import larkspur.rules.Rows;
 import larkspur.rules.Service;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
+import larkspur.saga.fence.GroupFence;
 import larkspur.saga.flow.Backpressure;
 import larkspur.saga.flow.RoomWait;
 import larkspur.saga.flow.Share;
@@ -182,6 +183,11 @@ public final class ServiceStore {
 
     public Share share() {
         return share;
+    }
+
+    /** The group's, which all its services share. */
+    public GroupFence fence() {
+        return group.fence();
     }
 
     public Header header() {

@@ -6,6 +6,7 @@ import larkspur.platform.Loop;
 import larkspur.platform.MemoryBudget;
 import larkspur.platform.Network;
 import larkspur.platform.Ticker;
+import larkspur.saga.fence.Lineage;
 
 /** All that the runtime takes from the world, but for stores and providers. A simulation supplies seeded ones. */
 public record Surroundings(
@@ -17,7 +18,8 @@ public record Surroundings(
         RandomGenerator random,
         MemoryBudget budget,
         Drill drill,
-        ProviderTime providerTime) {
+        ProviderTime providerTime,
+        Lineage lineage) {
     /** With a provider whose clock is this node's. */
     public Surroundings(
             int node,
@@ -28,7 +30,7 @@ public record Surroundings(
             RandomGenerator random,
             MemoryBudget budget,
             Drill drill) {
-        this(node, loop, ticker, network, wallClock, random, budget, drill, _ -> wallClock.millis());
+        this(node, loop, ticker, network, wallClock, random, budget, drill, _ -> wallClock.millis(), Lineage.SOLE);
     }
 
     /** With the budget of the default heap, whatever this process has. */
@@ -46,10 +48,14 @@ public record Surroundings(
     }
 
     public Surroundings with(Drill other) {
-        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other, providerTime);
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, other, providerTime, lineage);
     }
 
     public Surroundings withProviderTime(ProviderTime time) {
-        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, drill, time);
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, drill, time, lineage);
+    }
+
+    public Surroundings withLineage(Lineage other) {
+        return new Surroundings(node, loop, ticker, network, wallClock, random, budget, drill, providerTime, other);
     }
 }

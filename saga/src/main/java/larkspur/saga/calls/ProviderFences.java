@@ -1,0 +1,35 @@
+package larkspur.saga.calls;
+
+import java.util.List;
+import larkspur.rules.Subject;
+import larkspur.saga.fence.GroupFence;
+import larkspur.saga.fence.Origin;
+import larkspur.saga.fence.RegionFence;
+
+/** A group's fences at the regions of one provider. */
+public final class ProviderFences {
+    private final Provider provider;
+    private final List<RegionFence> regions;
+
+    public ProviderFences(GroupFence group, Provider provider) {
+        this.provider = provider;
+        this.regions = group.regions().stream()
+                .filter(fence -> provider.regions().stream()
+                        .anyMatch(region -> region.name().equals(fence.region().name())))
+                .toList();
+    }
+
+    /** For a request about the subject that leaves now. */
+    public Origin originOf(Subject subject) {
+        return regions.isEmpty() ? new Origin("", "") : of(subject).origin();
+    }
+
+    RegionFence of(Subject subject) {
+        return regions.size() == 1
+                ? regions.getFirst()
+                : regions.stream()
+                        .filter(fence -> fence.region().number() == provider.regionOf(subject))
+                        .findAny()
+                        .orElseThrow();
+    }
+}
