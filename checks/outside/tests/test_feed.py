@@ -21,7 +21,8 @@ def topic(**courses: list[str]) -> list[Event]:
     data = {"customer": "ada", "lines": intent(0).body["lines"], "total": 5, "currency": "USD"}
 
     def event(order: str, number: int, kind: str) -> Event:
-        head = {"id": f"{order}.{number}", "subject": order, "ordersequence": number, "type": f"larkspur.{kind}.v1"}
+        name = number if kind in ("order.stuck", "order.replayed", "payment.capture_failed") else kind.replace(".", "_")
+        head = {"id": f"{order}.{name}", "subject": order, "ordersequence": number, "type": f"larkspur.{kind}.v1"}
         return Event(0, order, json.dumps(head | {"data": data | {"version": number, "reason": "undeliverable"}}))
 
     return [event(order, *each) for order, kinds in (COURSES | courses).items() for each in enumerate(kinds, 1)]

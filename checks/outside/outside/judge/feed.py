@@ -32,20 +32,29 @@ def _first_copies(events: list[Event]) -> list[dict[str, Any]]:
     return [*map(json.loads, dict.fromkeys(event.value for event in events))]
 
 
+def _type(event: dict[str, Any]) -> str:
+    return str(event["type"]).removeprefix("larkspur.").removesuffix(".v1")
+
+
+def _id(order: str, event: dict[str, Any]) -> str:
+    repeatable = _type(event) in (*PAUSES, "payment.capture_failed")
+    return f"{order}.{event['ordersequence'] if repeatable else _type(event).replace('.', '_')}"
+
+
 def _flaws_of_delivery(order: str, events: list[Event]) -> list[str]:
     firsts = _first_copies(events)
     numbers, versions = range(1, len(firsts) + 1), [event["data"]["version"] for event in firsts]
     return _failed(
         one_partition=len({event.partition for event in events}) == 1,
         in_order=[event["ordersequence"] for event in firsts] == [*numbers] and versions == sorted(versions),
-        named=[(event["id"], event["subject"]) for event in firsts] == [(f"{order}.{n}", order) for n in numbers],
+        named=[(event["id"], event["subject"]) for event in firsts] == [(_id(order, event), order) for event in firsts],
         private=not any(secret in event.value for event in events for secret in ("tok_", "High Street", "key-")),
     )
 
 
 def _flaws_of_content(order: Order, final: View, events: list[Event]) -> list[str]:
     firsts, body = _first_copies(events), order.intent.body
-    types = [event["type"].removeprefix("larkspur.").removesuffix(".v1") for event in firsts]
+    types = [_type(event) for event in firsts]
     data = dict(zip(types, (event["data"] for event in firsts), strict=True))
     placed = {"customer": final.customer, "lines": body["lines"], "total": total(body), "currency": body["currency"]}
     return _failed(

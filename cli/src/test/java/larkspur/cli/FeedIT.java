@@ -258,7 +258,9 @@ class FeedIT {
         for (ConsumerRecord<String, CloudEvent> record : records) {
             CloudEvent event = record.value();
             int sequence = (Integer) event.getExtension("ordersequence");
-            assertThat(event.getId()).isEqualTo(record.key() + "." + sequence);
+            String name = event.getType().replaceAll("^larkspur\\.|\\.v1$", "").replace('.', '_');
+            boolean repeatable = name.matches("order_stuck|order_replayed|payment_capture_failed");
+            assertThat(event.getId()).isEqualTo(record.key() + "." + (repeatable ? sequence : name));
             assertThat(event.getSubject()).isEqualTo(record.key());
             assertThat(partitions.computeIfAbsent(record.key(), _ -> record.partition()))
                     .isEqualTo(record.partition());

@@ -2,31 +2,25 @@ package larkspur.feed;
 
 import com.ethlo.time.ITU;
 import java.io.ByteArrayOutputStream;
-import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedEvent.Kind;
-import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.JsonToken;
-import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** Reads and writes an event in the JSON format of CloudEvents 1.0. The same event always gives the same bytes. */
+/** Writes an event in the JSON format of CloudEvents 1.0. The same event always gives the same bytes. */
 final class CloudEvents {
     static final String CONTENT_TYPE = "application/cloudevents+json; charset=UTF-8";
 
@@ -34,6 +28,8 @@ final class CloudEvents {
             .recyclerPool(JsonRecyclerPools.threadLocalPool())
             .build();
     private static final Map<Kind, String> TYPES = new EnumMap<>(Kind.class);
+    private static final Set<Kind> REPEATABLE =
+            EnumSet.of(Kind.ORDER_STUCK, Kind.ORDER_REPLAYED, Kind.PAYMENT_CAPTURE_FAILED);
     private static final int USUAL_BYTES = 512;
 
     static {
@@ -56,7 +52,7 @@ final class CloudEvents {
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), bytes)) {
             json.writeStartObject()
                     .writeStringProperty("specversion", "1.0")
-                    .writeStringProperty("id", id + "." + event.getSequence())
+                    .writeStringProperty("id", id + "." + idWithinOrder(event))
                     .writeStringProperty("source", "/larkspur/orders")
                     .writeStringProperty("type", type)
                     .writeStringProperty("subject", id)
@@ -79,33 +75,9 @@ final class CloudEvents {
         return bytes.toByteArray();
     }
 
-    /** The kind, order, sequence, time and version of an event. Empty for anything else that a topic may hold. */
-    static Optional<FeedEvent> read(byte[] bytes) {
-        Map<String, String> fields = new HashMap<>();
-        try (JsonParser json = JSON.createParser(ObjectReadContext.empty(), bytes)) {
-            for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-                if (token.isScalarValue()) {
-                    fields.put(json.currentName(), json.getString());
-                }
-            }
-            Optional<Kind> kind = TYPES.keySet().stream()
-                    .filter(each -> Objects.equals(TYPES.get(each), fields.get("type")))
-                    .findAny();
-            Optional<OrderRef> order =
-                    OrderRef.parse(fields.getOrDefault("customer", ""), fields.getOrDefault("subject", ""));
-            if (kind.isEmpty() || order.isEmpty()) {
-                return Optional.empty();
-            }
-            return Optional.of(FeedEvent.newBuilder()
-                    .setKind(kind.get())
-                    .setOrder(order.get().key())
-                    .setSequence(Integer.parseInt(fields.getOrDefault("ordersequence", "")))
-                    .setAt(Instant.parse(fields.getOrDefault("time", "")).toEpochMilli())
-                    .setVersion(Long.parseLong(fields.getOrDefault("version", "")))
-                    .build());
-        } catch (JacksonException | NumberFormatException | DateTimeException _) {
-            return Optional.empty();
-        }
+    /** Recovery may tell an event again under a higher number. One that happens only once for an order keeps its id all the same. */
+    private static String idWithinOrder(FeedEvent event) {
+        return REPEATABLE.contains(event.getKind()) ? Integer.toString(event.getSequence()) : name(event.getKind());
     }
 
     private static void writeDetails(JsonGenerator json, FeedEvent event) {

@@ -13,17 +13,13 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
-import larkspur.intake.v1.ReadBack;
 import larkspur.intake.v1.ReadFeed;
-import larkspur.intake.v1.TopicPosition;
-import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.rules.Bytes;
 import org.slf4j.Logger;
@@ -50,9 +46,6 @@ public final class Feed {
     /** How often events that the topic has refused are offered again, and the brokers' cluster is looked at. */
     private static final Duration RECHECK = Duration.ofSeconds(5);
 
-    /** How often the topic's ends are asked for. A quiet shard's bookmark would otherwise fall behind its retention. */
-    private static final Duration SURVEY = Duration.ofSeconds(30);
-
     /** Several times what a core's orders make, and yet a backlog that leaves at this rate doesn't crowd them out. */
     private static final int CATCH_UP_EVENTS_PER_SECOND = 40_000;
 
@@ -73,8 +66,6 @@ public final class Feed {
     private final Map<Integer, Lane> lanes = new HashMap<>();
     /** Why each shard's events wait. */
     private final SortedMap<Integer, String> troubles = new TreeMap<>();
-    /** By partition, the offset that the topic is known to have reached. */
-    private final Map<Integer, Long> reached = new HashMap<>();
 
     private Destination destination;
     /** Why the destination is not known. */
@@ -93,7 +84,6 @@ public final class Feed {
                 .ifPresent(sink -> loop.execute(() -> {
                     locate(sink);
                     beat(sink);
-                    survey(sink);
                 }));
     }
 
@@ -118,7 +108,7 @@ public final class Feed {
                                 found.topicId(),
                                 found.cluster());
                         destination = found;
-                        reached.clear();
+
                         peers.announce(destination);
                     }
                     loop.schedule(RECHECK, () -> locate(sink));
@@ -130,28 +120,6 @@ public final class Feed {
                     unreachable = cause;
                     loop.schedule(destination.isKnown() ? RECHECK : AFTER_FAILURE, () -> locate(sink));
                 }));
-    }
-
-    private void survey(Sink sink) {
-        Runnable again = () -> loop.schedule(SURVEY, () -> survey(sink));
-        Destination asked = destination;
-        if (shardsLed == 0) {
-            again.run();
-            return;
-        }
-        sink.findEnds(
-                asked.cluster(),
-                ends -> loop.execute(() -> {
-                    reach(asked, ends);
-                    again.run();
-                }),
-                _ -> loop.execute(again));
-    }
-
-    private void reach(Destination where, Map<Integer, Long> offsets) {
-        if (where.equals(destination)) {
-            reached.putAll(offsets);
-        }
     }
 
     private void beat(Sink sink) {
@@ -251,68 +219,20 @@ public final class Feed {
 
         private void read() {
             Destination to = destination;
-            ReadFeed.Builder request = report.toBuilder()
-                    .setPosition(
-                            TopicPosition.newBuilder().setDestination(to.text()).putAllOffsets(reached));
+            ReadFeed.Builder request = report.toBuilder();
             boolean aside = anyAside && loop.nanoTime() - asideDueNanos >= 0;
             if (aside) {
                 request.setAsideFrom(asideFrom);
             }
-            ask(request, page -> {
-                anyAside = page.getAnyAside();
-                if (page.hasReadBackFrom()) {
-                    readBack(page, to, Map.of());
-                } else {
-                    proceed(new Delivery(page, to, aside));
-                }
-            });
-        }
-
-        private void ask(ReadFeed.Builder request, Consumer<FeedPage> then) {
-            outboxes.read(shard, request.build(), answer -> answer.ifPresentOrElse(then, this::rest));
-        }
-
-        /** Tells the shard what the topic has of its orders, a stretch at a time. */
-        private void readBack(FeedPage page, Destination to, Map<Integer, Long> ends) {
-            if (!mayUse(to)) {
-                return;
-            }
-            Loop.Timer silence = complainOfSilence();
-            sink.read(
-                    page.getReadBackFrom(),
-                    ends,
-                    bucket -> Buckets.shardOf(bucket, outboxes.shards()) == shard,
-                    stretch -> loop.execute(() -> {
-                        silence.cancel();
-                        handIn(page, to, stretch);
-                    }),
-                    cause -> loop.execute(() -> {
-                        silence.cancel();
-                        complain("it must read the topic back first, and can't: " + cause);
-                        loop.schedule(AFTER_FAILURE, this::rest);
-                    }));
-        }
-
-        private void handIn(FeedPage page, Destination to, Sink.Stretch stretch) {
-            if (!stretch.isLast()) {
-                complain("it is reading the topic back, since all of the shard's nodes have restarted");
-            }
-            ask(
-                    ReadFeed.newBuilder()
-                            .setIncarnation(page.getIncarnation())
-                            .setPosition(page.getReadBackFrom().toBuilder().putAllOffsets(stretch.next()))
-                            .setReadBack(ReadBack.newBuilder()
-                                    .addAllEvents(stretch.events())
-                                    .setAtEnd(stretch.isLast())
-                                    .setGap(stretch.gap())
-                                    .setHasOlder(stretch.hasOlder())),
-                    next -> {
-                        if (next.hasReadBackFrom() && next.getIncarnation() == page.getIncarnation()) {
-                            readBack(next, to, stretch.ends());
-                        } else {
-                            read();
-                        }
-                    });
+            outboxes.read(
+                    shard,
+                    request.build(),
+                    answer -> answer.ifPresentOrElse(
+                            page -> {
+                                anyAside = page.getAnyAside();
+                                proceed(new Delivery(page, to, aside));
+                            },
+                            this::rest));
         }
 
         private void proceed(Delivery delivery) {
@@ -363,7 +283,7 @@ public final class Feed {
                 delivery.sent.remove(FeedOutbox.nameOf(event));
                 delivery.held.add(event.getOrder());
             }
-            reach(delivery.to, outcome.reached());
+
             if (!outcome.unsent().isEmpty()) {
                 complain(outcome.cause());
                 loop.schedule(AFTER_FAILURE, () -> send(delivery, outcome.unsent()));

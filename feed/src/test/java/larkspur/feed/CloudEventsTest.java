@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
@@ -31,7 +30,7 @@ class CloudEventsTest {
                                 .setUnitPrice(1999)));
 
         assertThat(CloudEvents.write(placed.build())).asString(UTF_8).isEqualTo("""
-                {"specversion":"1.0","id":"ID.1","source":"/larkspur/orders","type":"larkspur.order.placed.v1","subject":"ID",\
+                {"specversion":"1.0","id":"ID.order_placed","source":"/larkspur/orders","type":"larkspur.order.placed.v1","subject":"ID",\
                 "time":"2027-01-15T08:00:00.120Z","ordersequence":1,\
                 "traceparent":"00-4bf92f3577b34da6a3ce929d0e0e4736-00f067aa0ba902b7-01","datacontenttype":"application/json",\
                 "data":{"order":"ID","customer":"ada","version":1,"total":3998,"currency":"USD",\
@@ -60,13 +59,13 @@ class CloudEventsTest {
     }
 
     @Test
-    void anEventIsReadBackAndNothingElseIs() {
-        FeedEvent stuck = event(Kind.ORDER_STUCK, 2).build();
-
-        assertThat(CloudEvents.read(CloudEvents.write(stuck))).contains(stuck);
-        assertThat(List.of("", "7", "{}", "[null]", "{\"type\": \"larkspur.order.placed.v1\"", "no JSON"))
-                .allSatisfy(other ->
-                        assertThat(CloudEvents.read(other.getBytes(UTF_8))).isEmpty());
+    void onlyAnEventThatCanHappenTwiceHasItsNumberInItsId() {
+        assertThat(CloudEvents.write(event(Kind.ORDER_CONFIRMED, 1_074_266_116).build()))
+                .asString(UTF_8)
+                .contains("\"id\":\"" + ORDER.id() + ".order_confirmed\"");
+        assertThat(CloudEvents.write(event(Kind.ORDER_STUCK, 4).build()))
+                .asString(UTF_8)
+                .contains("\"id\":\"" + ORDER.id() + ".4\"");
     }
 
     private static FeedEvent.Builder event(Kind kind, int sequence) {

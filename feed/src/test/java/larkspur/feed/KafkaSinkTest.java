@@ -60,7 +60,6 @@ class KafkaSinkTest {
                 broker.nameAsLeader(broker.port());
 
                 assertThat(outcome.get().unsent()).as(outcome.get().cause()).isEmpty();
-                assertThat(outcome.get().reached()).containsEntry(0, 1L);
             }
         }
     }

@@ -2,25 +2,23 @@ package larkspur.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import larkspur.events.OrderRef;
-import larkspur.intake.feed.FeedOutbox;
+import larkspur.intake.feed.Sequences;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.FeedNote;
 import larkspur.intake.v1.FeedPage;
 import larkspur.intake.v1.Order;
-import larkspur.intake.v1.ReadBack;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.intake.v1.Request;
-import larkspur.intake.v1.TopicPosition;
 import larkspur.rules.Bytes;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** A read-back that goes by the time, or finds records deleted, sees only the end of an order's events. */
+/** The events that an earlier release has left in the outbox. */
 class FeedOutboxTest {
     private final RulesBench bench = new RulesBench(1, 10);
     private final List<FeedEvent> events = fiveEventsOf(bench.place("key"));
@@ -29,27 +27,34 @@ class FeedOutboxTest {
     void eventsThatAnEarlierReleaseLeftKeepTheirNumbers() {
         keep(FeedBounds.newBuilder());
 
-        assertThat(pageAfterFinding(events.subList(2, 5)).getEventsList()).isEqualTo(events);
+        assertThat(pageAfterUpgrade().getEventsList()).isEqualTo(events);
     }
 
     @Test
-    void whatALaterEventImpliesIsNotToldAgain() {
-        keep(FeedBounds.newBuilder().setRememberedUntil(1));
+    void eventsThatTheEarlierReleaseWouldHaveRenumberedJumpAboveItsNumbersAndBelowRecoverys() {
+        keep(FeedBounds.newBuilder().setNumbered(2).setToldOrders(1));
 
-        assertThat(pageAfterFinding(events.subList(2, 4)).getEventsList()).containsExactly(events.getLast());
+        List<FeedEvent> sent = pageAfterUpgrade().getEventsList();
+
+        assertThat(sent.subList(0, 2)).isEqualTo(events.subList(0, 2));
+        assertThat(sent.subList(2, 5))
+                .extracting(FeedEvent::getSequence)
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .allMatch(sequence -> sequence > 1_000_000_000 && sequence < Sequences.jump(5, 1));
+        assertThat(pageAfterUpgrade().getEventsList()).isEqualTo(sent);
     }
 
-    @ParameterizedTest
-    @CsvSource({"false, false, true", "true, false, false", "false, true, false"})
-    void anEarlierReleasesNumbersJumpUnlessTheTopicIsShownToBeTheSame(
-            boolean hasOlder, boolean hasFirst, boolean jumps) {
-        Tables.FEED_BOUNDS.set(
-                bench.intake,
-                FeedBounds.newBuilder().setOn(true).setGone(1).setLast(1).build());
-        pageAfter(ReadBack.newBuilder().setHasOlder(hasOlder).addAllEvents(events.subList(0, hasFirst ? 1 : 0)));
-        FeedOutbox.add(bench.intake, events.get(1));
+    @Test
+    void anUpgradeDeletesTheNotesOfWhatTheTopicHad() {
+        ByteString told = Bytes.ofByte('t').concat(events.getFirst().getOrder());
+        Tables.FEED_NOTES.put(
+                bench.intake, told, FeedNote.newBuilder().addAllEvents(events).build());
+        keep(FeedBounds.newBuilder().setToldOrders(1));
 
-        assertThat(pageAfterFinding(List.of()).getEvents(0).getSequence() > 2).isEqualTo(jumps);
+        pageAfterUpgrade();
+
+        assertThat(Tables.FEED_NOTES.get(bench.intake, told)).isNull();
     }
 
     private void keep(FeedBounds.Builder bounds) {
@@ -58,16 +63,10 @@ class FeedOutboxTest {
                 bench.intake, bounds.setOn(true).setLast(events.size()).build());
     }
 
-    private FeedPage pageAfterFinding(List<FeedEvent> found) {
-        return pageAfter(ReadBack.newBuilder().addAllEvents(found));
-    }
-
-    private FeedPage pageAfter(ReadBack.Builder found) {
-        ReadFeed.Builder read =
-                ReadFeed.newBuilder().setPosition(TopicPosition.newBuilder().setDestination("orders kafka"));
-        FeedPage first = bench.ask(Request.newBuilder().setReadFeed(read)).getFeedPage();
-        read.setIncarnation(first.getIncarnation()).setReadBack(found.setAtEnd(true));
-        return bench.ask(Request.newBuilder().setReadFeed(read)).getFeedPage();
+    private FeedPage pageAfterUpgrade() {
+        Sequences.upgrade(bench.intake);
+        return bench.ask(Request.newBuilder().setReadFeed(ReadFeed.getDefaultInstance()))
+                .getFeedPage();
     }
 
     private static List<FeedEvent> fiveEventsOf(Order order) {

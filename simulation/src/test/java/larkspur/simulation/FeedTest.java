@@ -105,24 +105,6 @@ class FeedTest {
     }
 
     @Test
-    void soIsOneThatHangsWhileTheTopicIsReadBack() {
-        withFeed((shop, topic) -> {
-            topic.readingHang = Duration.ofSeconds(60);
-            shop.world.fleet.restartAll();
-            shop.awaitNodes();
-            shop.sell(1);
-            shop.idle(15);
-            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
-                    .contains("a broker has not answered in 10 s");
-
-            topic.readingHang = Duration.ZERO;
-            assertThat(topic.differences(drain(shop))).isEmpty();
-            assertThat(shop.get("/v1/cluster").findValuesAsString("feed_trouble"))
-                    .containsOnly("");
-        });
-    }
-
-    @Test
     void shoppersWhoTakeEveryPlaceForAWaitHoldUpNoEvent() {
         withFeed((shop, topic) -> {
             shop.sell(1);
@@ -198,14 +180,6 @@ class FeedTest {
     @Test
     void aConsumerHearsWhatBecomesOfAnOrderAfterARestore() {
         hearsAfterARestore(_ -> {});
-    }
-
-    @Test
-    void soItDoesIfTheBackupIsOlderThanTheTopicsRetention() {
-        hearsAfterARestore(topic -> {
-            topic.expire();
-            topic.allowsJumps = true;
-        });
     }
 
     @Test
@@ -285,12 +259,12 @@ class FeedTest {
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             Backups.Copy copy = shop.world.backups.take();
             shop.idle(30);
-            topic.expire();
+
             shop.world.backups.restore(copy);
             shop.awaitNodes();
             shop.idle(30);
             assertThat(topic.jumps()).isOne();
-            topic.expire();
+
             topic.failingShare = 1;
             shop.world.backups.restore(copy, shop::heal);
             shop.awaitNodes();
@@ -305,48 +279,6 @@ class FeedTest {
         });
     }
 
-    /** The second read-back finds only a late repeat, and not the order's last event. */
-    @Test
-    void afterAJumpAnotherReadBackUsesNoNumberTwice() {
-        withFeed((shop, topic) -> {
-            topic.allowsJumps = true;
-            shop.fail("refuse authorize");
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            shop.idle(30);
-            shop.world.backups.restore(shop.world.backups.take(), topic::makeAgain);
-            shop.awaitNodes();
-            shop.fail("refuse book");
-            shop.intervene("replay", order);
-            shop.idle(30);
-            FeedEvent beforeLast = topic.eventsOf(order).reversed().get(1);
-            shop.world.backups.restore(shop.world.backups.take(), () -> topic.append(beforeLast));
-            shop.heal();
-            shop.awaitNodes();
-            shop.intervene("replay", order);
-
-            assertThat(topic.differences(drain(shop))).isEmpty();
-            assertThat(topic.jumps()).isOne();
-        });
-    }
-
-    @Test
-    void aRestartLeavesNoGapThoughAShardWasQuietForLongerThanTheRetention() {
-        withFeed((shop, topic) -> {
-            shop.fail("refuse authorize");
-            SeenOrder stuck = shop.place(1).getFirst().getOrders(0);
-            shop.idle(30);
-            topic.addOthersRecords(10);
-            shop.idle(40);
-            topic.expire();
-            shop.heal();
-            shop.world.fleet.restartAll();
-            shop.awaitNodes();
-            assertThat(shop.intervene("replay", stuck).getHttpStatus()).isEqualTo(202);
-
-            assertThat(topic.differences(drain(shop))).isEmpty();
-        });
-    }
-
     @Test
     @ExpectedToFail(value = "only the topic knows what consumers were told", withExceptions = AssertionError.class)
     void whatItHasHeardIsNotToldAgainThoughTheBackupIsOlderThanTheTopicsRetention() {
@@ -357,7 +289,7 @@ class FeedTest {
             Backups.Copy copy = shop.world.backups.take();
             shop.heal();
             drain(shop);
-            topic.expire();
+
             shop.world.backups.restore(copy);
             shop.awaitNodes();
 

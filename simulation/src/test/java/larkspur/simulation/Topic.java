@@ -2,7 +2,6 @@ package larkspur.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -10,21 +9,19 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import larkspur.events.OrderRef;
 import larkspur.feed.Destination;
 import larkspur.feed.Feed;
 import larkspur.feed.Sink;
 import larkspur.intake.v1.FeedEvent;
-import larkspur.intake.v1.TopicPosition;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
 
 /** Stands in for Kafka, as badly as a sink may: it reorders and drops events, loses answers, and takes events long after a refusal. */
 final class Topic implements Plant {
     private static final String AWAY = "the broker is away";
-    private static final int STRETCH_EVENTS = 100;
+
     private static final String WAITS = "( order_stuck| order_replayed)*";
     private static final String AUTHORIZED = WAITS + " payment_authorized";
     private static final String RESERVED = AUTHORIZED + WAITS + " stock_reserved";
@@ -37,12 +34,10 @@ final class Topic implements Plant {
     String refusedOrder = "";
 
     int refusedSequence = 1;
-    /** Whether a script has put a part of the topic beyond a cold start's reach. */
+    /** Whether a script has recovered a shard, whose numbers then jump. */
     boolean allowsJumps;
     /** How much longer each acknowledgement takes. */
     Duration hang = Duration.ZERO;
-    /** How much longer each stretch of a read-back takes. */
-    Duration readingHang = Duration.ZERO;
     /** A planted bug. */
     boolean lying;
 
@@ -55,7 +50,7 @@ final class Topic implements Plant {
     private final List<String> flaws = new ArrayList<>();
     private Loop outside;
     private int repeats;
-    private int logStart;
+
     private int id;
     private int jumps;
 
@@ -82,23 +77,10 @@ final class Topic implements Plant {
         return log.isEmpty();
     }
 
-    /** Its retention ends for all that it holds. Consumers still remember that. */
-    void expire() {
-        logStart = log.size();
-    }
-
-    /** It is deleted and created again, so its offsets start from 0. Consumers still remember what it held. */
+    /** It is deleted and created again. Consumers still remember what it held. */
     void makeAgain() {
         log.clear();
         id++;
-        logStart = 0;
-    }
-
-    /** As if from a shard that another node leads. */
-    void addOthersRecords(int count) {
-        log.addAll(Collections.nCopies(
-                count,
-                FeedEvent.newBuilder().setOrder(OrderRef.of("other", 1).key()).build()));
     }
 
     int orders() {
@@ -183,28 +165,7 @@ final class Topic implements Plant {
             }
         }
         String cause = unsent.isEmpty() ? "too large" : AWAY;
-        sender.schedule(
-                way.plus(hang).plusMillis(1), () -> then.accept(new Sink.Outcome(unsent, refused, cause, end())));
-    }
-
-    private Map<Integer, Long> end() {
-        return Map.of(0, (long) log.size());
-    }
-
-    private Sink.Stretch stretch(TopicPosition from, Map<Integer, Long> ends, IntPredicate buckets) {
-        long early =
-                log.stream().takeWhile(event -> event.getAt() < from.getSince()).count();
-        long wanted = from.getOffsetsOrDefault(0, early);
-        int start = (int) Math.max(logStart, wanted);
-        int stop = Math.min(log.size(), start + STRETCH_EVENTS);
-        return new Sink.Stretch(
-                log.subList(start, stop).stream()
-                        .filter(event -> buckets.test(new OrderRef(event.getOrder()).bucket()))
-                        .toList(),
-                Map.of(0, (long) stop),
-                ends.isEmpty() ? end() : ends,
-                wanted < logStart,
-                from.getOffsetsCount() == 0 && logStart < early);
+        sender.schedule(way.plus(hang).plusMillis(1), () -> then.accept(new Sink.Outcome(unsent, refused, cause)));
     }
 
     void append(FeedEvent event) {
@@ -239,24 +200,8 @@ final class Topic implements Plant {
         }
 
         @Override
-        public void findEnds(String expected, Consumer<Map<Integer, Long>> then, Consumer<String> onFailure) {
-            answer(() -> then.accept(end()), onFailure);
-        }
-
-        @Override
         public void send(String expected, List<FeedEvent> events, Consumer<Outcome> then) {
             take(events, sender, then);
-        }
-
-        @Override
-        public void read(
-                TopicPosition from,
-                Map<Integer, Long> ends,
-                IntPredicate buckets,
-                Consumer<Stretch> then,
-                Consumer<String> onFailure) {
-            Runnable reading = () -> then.accept(stretch(from, ends, buckets));
-            answer(readingHang.isZero() ? reading : () -> sender.schedule(readingHang, reading), onFailure);
         }
 
         private void answer(Runnable success, Consumer<String> onFailure) {

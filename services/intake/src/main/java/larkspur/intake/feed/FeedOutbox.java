@@ -1,18 +1,13 @@
 package larkspur.intake.feed;
 
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedBacklog;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
-import larkspur.intake.v1.ReadBack;
 import larkspur.intake.v1.ReadFeed;
-import larkspur.intake.v1.TopicPosition;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
 
@@ -30,14 +25,10 @@ public final class FeedOutbox {
     private FeedOutbox() {}
 
     /** Returns whether the feed is on afterwards. */
-    public static boolean turn(Transaction tx, FeedMode mode, long lastAcceptedAt) {
+    public static boolean turn(Transaction tx, FeedMode mode) {
         FeedBounds bounds = bounds(tx);
         if (mode == FeedMode.ON && !bounds.getOn()) {
-            FeedBounds on = bounds.toBuilder()
-                    .setOn(true)
-                    .setRememberedUntil(tx.wallMillis())
-                    .build();
-            Tables.FEED_BOUNDS.set(tx, Gaps.withColdStart(tx, on));
+            Tables.FEED_BOUNDS.set(tx, bounds.toBuilder().setOn(true).build());
             return true;
         }
         if (mode == FeedMode.OFF && bounds.getOn()) {
@@ -52,14 +43,6 @@ public final class FeedOutbox {
                             .setDiscarded(bounds.getDiscarded() + waiting(bounds))
                             .build());
             return false;
-        }
-        if (bounds.getOn() && bounds.getRememberedUntil() == 0) {
-            // An earlier release wrote this store, which may be a backup.
-            long until = lastAcceptedAt == 0 ? tx.wallMillis() : lastAcceptedAt;
-            Tables.FEED_BOUNDS.set(
-                    tx, bounds.toBuilder().setRememberedUntil(until).build());
-        } else if (bounds.getIncarnation() != Tables.FEED_BOUNDS.get(tx).getIncarnation()) {
-            Tables.FEED_BOUNDS.set(tx, bounds);
         }
         return bounds.getOn();
     }
@@ -84,10 +67,7 @@ public final class FeedOutbox {
             takeReport(tx, bounds, request);
         }
         page.setLast(bounds.getGone()).setAnyAside(bounds.getAside() > 0);
-        Optional<TopicPosition> unread = Bookmark.unread(tx, bounds, request.getPosition());
-        if (unread.isPresent()) {
-            page.setReadBackFrom(unread.get());
-        } else if (request.hasAsideFrom()) {
+        if (request.hasAsideFrom()) {
             SetAside.fill(tx, page, request.getAsideFrom());
         } else {
             fill(tx, bounds, page);
@@ -118,12 +98,8 @@ public final class FeedOutbox {
                 .build();
     }
 
-    /** Earlier releases sent each event under the order's own count, so those that they have left have their final sequence. */
     private static FeedBounds bounds(Transaction tx) {
-        FeedBounds bounds = Gaps.withColdStart(tx, Tables.FEED_BOUNDS.get(tx));
-        return bounds.getRememberedUntil() == 0 && bounds.getNumbered() == 0
-                ? bounds.toBuilder().setNumbered(bounds.getLast()).build()
-                : bounds;
+        return Tables.FEED_BOUNDS.get(tx);
     }
 
     private static long waiting(FeedBounds bounds) {
@@ -132,7 +108,7 @@ public final class FeedOutbox {
 
     private static void takeReport(Transaction tx, FeedBounds.Builder bounds, ReadFeed request) {
         Set<EventName> unsent = Set.copyOf(request.getUnsentList());
-        while (bounds.getGone() < Math.min(request.getSentThrough(), bounds.getNumbered())) {
+        while (bounds.getGone() < Math.min(request.getSentThrough(), bounds.getLast())) {
             long number = bounds.getGone() + 1;
             if (!unsent.isEmpty() && unsent.contains(nameOf(event(tx, number)))) {
                 SetAside.add(tx, bounds, event(tx, number));
@@ -141,40 +117,14 @@ public final class FeedOutbox {
             bounds.setGone(number);
         }
         request.getResentList().forEach(sent -> SetAside.remove(tx, bounds, sent));
-        if (Bookmark.unread(tx, bounds, request.getPosition()).isEmpty()) {
-            Bookmark.advance(tx, bounds, request.getPosition());
-        } else if (request.hasReadBack()) {
-            takeReadBack(tx, bounds, request.getReadBack());
-            Bookmark.readBackTo(tx, bounds, request.getPosition(), request.getReadBack(), firstSentUntil(tx, bounds));
-        }
-    }
-
-    /** The time of the last event that is known to have been sent, or of the first to be, if none is. */
-    private static long firstSentUntil(Transaction tx, FeedBounds.Builder bounds) {
-        return bounds.getLast() == bounds.getGone()
-                ? Long.MAX_VALUE
-                : event(tx, bounds.getGone() + 1).getAt() - (bounds.getGone() == 0 ? 0 : 1);
-    }
-
-    private static void takeReadBack(Transaction tx, FeedBounds.Builder bounds, ReadBack found) {
-        // A sequence that is settled here was the same in any time that has been forgotten.
-        long lastRead = Math.min(bounds.getNumbered(), bounds.getGone() + MOST_EVENTS);
-        Set<EventName> settled = LongStream.rangeClosed(bounds.getGone() + 1, lastRead)
-                .mapToObj(number -> nameOf(event(tx, number)))
-                .collect(Collectors.toSet());
-        for (FeedEvent event : found.getEventsList()) {
-            if (!settled.contains(nameOf(event))) {
-                ToldEvents.note(tx, bounds, event);
-            }
-        }
     }
 
     private static void fill(Transaction tx, FeedBounds.Builder bounds, FeedPage.Builder page) {
         long last = bounds.getGone();
         int bytes = 0;
         while (last < bounds.getLast() && last - bounds.getGone() < MOST_EVENTS && bytes < MOST_BYTES) {
-            FeedEvent event = numbered(tx, bounds, ++last);
-            if (event.getSequence() != ToldEvents.ALREADY) {
+            FeedEvent event = event(tx, ++last);
+            if (event.getSequence() != Sequences.TOLD_ALREADY) {
                 page.addEvents(event);
                 if (bounds.getAside() > 0 && SetAside.holds(tx, event.getOrder())) {
                     page.addHeld(event.getOrder());
@@ -185,26 +135,11 @@ public final class FeedOutbox {
         page.setLast(last).setMore(last < bounds.getLast());
     }
 
-    /** The sequence commits with the page, so whoever sends the event again gives it the same. */
-    private static FeedEvent numbered(Transaction tx, FeedBounds.Builder bounds, long number) {
-        FeedEvent event = event(tx, number);
-        if (number <= bounds.getNumbered()) {
-            return event;
-        }
-        bounds.setNumbered(number);
-        int sequence = ToldEvents.sequenceOf(tx, bounds, event, Gaps.baseOf(bounds, number, event));
-        if (sequence != event.getSequence()) {
-            event = event.toBuilder().setSequence(sequence).build();
-            Tables.FEED_EVENTS.put(tx, Bytes.of(number), event);
-        }
-        return event;
-    }
-
     private static FeedEvent event(Transaction tx, long number) {
         FeedEvent event = Tables.FEED_EVENTS.get(tx, Bytes.of(number));
         if (event == null) {
             throw new IllegalStateException("the feed has lost event " + number);
         }
-        return event;
+        return Sequences.asSent(bounds(tx), number, event);
     }
 }

@@ -96,7 +96,7 @@ public final class Storefront {
 
     /** Turns the shard's feed on or off, as the nodes were told, and returns whether it is on. */
     public boolean turnFeed(Transaction tx) {
-        return FeedOutbox.turn(tx, feed.apply(tx.shard()), Stamps.millis(Backlogs.lastStamp(tx)));
+        return FeedOutbox.turn(tx, feed.apply(tx.shard()));
     }
 
     /** Adds whether {@link #place} would refuse a new order now. */

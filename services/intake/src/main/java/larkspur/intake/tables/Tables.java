@@ -98,7 +98,7 @@ public final class Tables {
     /** By number. */
     public static final Table<FeedEvent> FEED_EVENTS = new Table<>('m', FeedEvent.getDefaultInstance());
 
-    /** By a letter: {@code p} for the position in the topic, and before an order {@code a} for set aside and {@code t} for told. */
+    /** The events that are set aside, by the letter {@code a} and then their order. */
     public static final Table<FeedNote> FEED_NOTES = new Table<>('i', FeedNote.getDefaultInstance());
 
     private Tables() {}

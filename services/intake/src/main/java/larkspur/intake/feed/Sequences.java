@@ -1,0 +1,62 @@
+package larkspur.intake.feed;
+
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.FeedBounds;
+import larkspur.intake.v1.FeedEvent;
+import larkspur.rules.Bytes;
+import larkspur.rules.Transaction;
+
+/**
+ * The numbers of an order's events. Consumers skip any event whose number is not above the last that they had, and a restored shard
+ * does not know that last one. So each timeline has a range of numbers of its own, above those of all earlier timelines.
+ */
+public final class Sequences {
+    /** Release 0.3.0 gave this number to an event that it had found in the topic, and so did not send. */
+    static final int TOLD_ALREADY = 0;
+
+    /** Release 0.3.0 jumped to the seconds since 2020, which stay below this until 2054. */
+    private static final int FIRST_JUMP = 1 << 30;
+
+    /** An integer of CloudEvents has 31 bits, which leaves 11 for the timeline. */
+    private static final int TIMELINE_SHIFT = 19;
+
+    private Sequences() {}
+
+    /** The count from which a recovered order's events go on. */
+    public static int jump(int count, int timeline) {
+        return Math.max(count, FIRST_JUMP + (timeline << TIMELINE_SHIFT));
+    }
+
+    /**
+     * Takes over the feed of release 0.3.0, which read the topic back after a restart and renumbered waiting events to follow what it
+     * found. If it had any such work left, all the events that it had not yet read jump instead.
+     */
+    public static void upgrade(Transaction tx) {
+        FeedBounds bounds = Tables.FEED_BOUNDS.get(tx);
+        if (bounds.getToldOrders() > 0 || bounds.hasUnread() || bounds.hasJump()) {
+            Tables.FEED_BOUNDS.set(
+                    tx,
+                    bounds.toBuilder()
+                            .setJumpThrough(bounds.getLast())
+                            .clearToldOrders()
+                            .clearUnread()
+                            .clearJump()
+                            .build());
+        }
+        // Its place in the topic, and its notes of what the topic had of each order.
+        Tables.FEED_NOTES.deleteAll(tx, Bytes.ofByte('p'));
+        Tables.FEED_NOTES.deleteAll(tx, Bytes.ofByte('t'));
+    }
+
+    /** The stored event with this number in the outbox, as consumers get it. */
+    static FeedEvent asSent(FeedBounds bounds, long number, FeedEvent event) {
+        boolean jumps = number <= bounds.getJumpThrough()
+                && number > bounds.getNumbered()
+                && event.getKind() != FeedEvent.Kind.ORDER_PLACED;
+        return jumps
+                ? event.toBuilder()
+                        .setSequence(FIRST_JUMP + event.getSequence())
+                        .build()
+                : event;
+    }
+}
