@@ -18,8 +18,17 @@ public final class ApiRequests {
     }
 
     public HttpRequest place(String customer, String key, byte[] json) {
-        return HttpRequest.post(
-                orders(customer), posting.with("idempotency-key", printable("idempotency key", key.strip())), json);
+        return HttpRequest.post(orders(customer), posting.with("idempotency-key", keyHeader(key)), json);
+    }
+
+    /**
+     * A comma or semicolon is safe only in quotes. A key with a quote or backslash goes as it is, as from earlier releases, so that
+     * it finds its order if it has one. The node refuses it otherwise.
+     */
+    private static String keyHeader(String key) {
+        String text = printable("idempotency key", key.strip());
+        boolean separates = text.contains(",") || text.contains(";");
+        return separates && !text.contains("\"") && !text.contains("\\") ? '"' + text + '"' : text;
     }
 
     public HttpRequest read(String customer, String id) {

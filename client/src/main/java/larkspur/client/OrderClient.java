@@ -9,10 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.Trust;
@@ -27,12 +25,9 @@ import tools.jackson.databind.json.JsonMapper;
  * fault with it, and each but {@link #place} also if every try fails.
  */
 public final class OrderClient implements AutoCloseable {
-    private static final Duration LONGEST_POLL = Duration.ofSeconds(20);
     private static final Duration POLL_GAP = Duration.ofMillis(20);
-    /** The last read of a wait ends only once the time is up, and may meet an election. */
-    private static final Duration OVERTIME = Duration.ofSeconds(3);
 
-    private static final Set<String> CONTENT_FAULTS = Set.of("invalid_request", "too_large", "key_reused");
+    private static final Set<String> CONTENT_FAULTS = Set.of("invalid_request", "too_large", "key_reused", "key_expired");
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -63,7 +58,7 @@ public final class OrderClient implements AutoCloseable {
         return new OrderClient(requests, new Session(loop -> Router.connect(loop, nodes, trust, requests)));
     }
 
-    /** The key names this one purchase, as a basket's id does. Every call with it gets the same order. */
+    /** The key names this one purchase, and every call with it gets the same order. {@link IdempotencyKeys#next} makes one. */
     public Placement place(String customer, String key, NewOrder order) {
         HttpRequest request = requests.place(customer, key, JSON.writeValueAsBytes(order));
         Purchase purchase = new Purchase(customer, key.strip());
@@ -108,28 +103,39 @@ public final class OrderClient implements AutoCloseable {
         return JSON.readValue(answer.success("Can't list the orders").body(), Page.class);
     }
 
-    /** A later version as soon as there is one, or the order as it is when the time is up. It throws if no node has told that 3 s later. */
+    /**
+     * A later version as soon as there is one, or the same when the time is up. It throws then if no node has answered in the last
+     * 3 s. Under a time-out of less than a second, the nodes still have a second for their first answer.
+     */
     public Order awaitChange(Order order, Duration timeout) {
-        long startNanos = System.nanoTime();
-        Duration bounded = bounded(timeout);
+        return awaitChange(order, new Wait(timeout));
+    }
+
+    private Order awaitChange(Order order, Wait wait) {
         // An order that no request can name must throw here, and not on the loop that all calls share.
         var _ = requests.awaitChange(order, Duration.ZERO);
-        Supplier<Duration> left = () -> bounded.minusNanos(System.nanoTime() - startNanos);
-        // Each try waits only for what is left. The extra millisecond makes up for rounding.
-        Supplier<Duration> wait = () -> Collections.min(
-                List.of(LONGEST_POLL, left.get().isPositive() ? left.get().plusMillis(1) : Duration.ZERO));
-        while (true) {
+        Order now = order;
+        while (!wait.isOver()) {
             Session current = session();
-            Order now = order(current.await(
-                    bounded(left.get()).plus(OVERTIME),
-                    answer -> current.router.poll(
-                            order.customer(), wait, duration -> requests.awaitChange(order, duration), answer)));
-            if (now.version() > order.version() || !left.get().isPositive()) {
-                return now;
+            Answer answer = current.await(
+                    wait.patience(),
+                    listener -> current.router.poll(
+                            order.customer(),
+                            wait::nextPoll,
+                            duration -> requests.awaitChange(order, duration),
+                            listener));
+            if (answer.problem() != null && wait.isOver()) {
+                break;
+            }
+            now = order(answer);
+            wait.noteAnswer();
+            if (now.version() > order.version()) {
+                break;
             }
             // A node that is stopping ends every wait at once.
-            LockSupport.parkNanos(POLL_GAP.toNanos());
+            LockSupport.parkNanos(Collections.min(List.of(POLL_GAP, wait.patience())).toNanos());
         }
+        return now;
     }
 
     /**
@@ -138,10 +144,10 @@ public final class OrderClient implements AutoCloseable {
      * @param onChange gets each new version that is seen, on the calling thread. Changes in quick succession may come as one
      */
     public Order awaitFinal(Order order, Duration timeout, Consumer<Order> onChange) {
-        long startNanos = System.nanoTime();
+        Wait wait = new Wait(timeout);
         Order seen = order;
         while (!seen.isFinal()) {
-            Order now = awaitChange(seen, bounded(timeout).minusNanos(System.nanoTime() - startNanos));
+            Order now = awaitChange(seen, wait);
             if (now.version() == seen.version()) {
                 break;
             }
@@ -169,11 +175,6 @@ public final class OrderClient implements AutoCloseable {
             session = new Session(session.router::on);
         }
         return session;
-    }
-
-    /** The loop that all calls share computes with it, so no value may throw there. */
-    private static Duration bounded(Duration timeout) {
-        return Duration.ofNanos(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
     }
 
     private static Order order(Answer answer) {

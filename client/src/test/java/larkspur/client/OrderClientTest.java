@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -352,15 +353,45 @@ class OrderClientTest {
         assertThat(client.awaitChange(placed, Duration.ofMinutes(5)).isFinal()).isTrue();
     }
 
-    /** The first try would last 5 s, and have a resend. */
+    /** Had the wait gone on past its time, it would have returned the answer that comes two seconds late. */
     @Test
-    void aWaitThatNobodyAnswersEndsSoonAfterItsTime() {
+    void aWaitThatNobodyAnswersInTimeThrowsWhenItsTimeIsUp() {
         Order placed = ((Placement.Accepted) place(FIRST)).order();
-        cluster.answer = _ -> null;
+        cluster.delay = Duration.ofSeconds(3);
 
-        assertThatThrownBy(() -> client.awaitFinal(placed, Duration.ofMillis(100), _ -> {}))
+        assertThatThrownBy(() -> client.awaitFinal(placed, Duration.ofSeconds(1), _ -> {}))
                 .isInstanceOf(ClientException.class)
                 .hasMessageContaining("the time is up");
+    }
+
+    @Test
+    void aWaitThatWasAnsweredShortlyBeforeItsEndDoesNotWaitForItsLastPoll() {
+        Order placed = ((Placement.Accepted) place(FIRST)).order();
+        cluster.answer = _ -> cluster.seen.size() == 2 ? order(200, 1, "pending") : null;
+
+        assertThat(client.awaitChange(placed, Duration.ofSeconds(2)).version()).isOne();
+        assertThat(cluster.seen.get(1).request().query()).endsWith("wait=0ms");
+    }
+
+    @Test
+    void newKeysAreUuidsOfVersionSevenThatHoldTheTime() {
+        long before = System.currentTimeMillis();
+        UUID key = UUID.fromString(IdempotencyKeys.next());
+
+        assertThat(List.of(key.version(), key.variant())).containsExactly(7, 2);
+        assertThat(key.getMostSignificantBits() >>> 16).isBetween(before, System.currentTimeMillis());
+        assertThat(IdempotencyKeys.next()).isNotEqualTo(key.toString());
+    }
+
+    @Test
+    void quotesAKeyThatWouldReadAsTwoValuesAndSendsNoneThatIsNotAscii() {
+        client.place(FIRST, "a,b", TEAPOT);
+        client.place(FIRST, "a;b", TEAPOT);
+
+        assertThatThrownBy(() -> client.place(FIRST, "zoé", TEAPOT)).hasMessageContaining("ASCII");
+        assertThat(cluster.seen)
+                .extracting(seen -> seen.request().headers().get("idempotency-key"))
+                .containsExactly("\"a,b\"", "\"a;b\"");
     }
 
     @Test
