@@ -153,6 +153,22 @@ test("a basket that differs from the order under its key is not shown as placed"
   assert.equal((await orders()).length, 1);
 });
 
+test("a checkout's key holds its time, and one that has expired leads to a new basket", async () => {
+  const { shop } = await openShop();
+  const keys = [];
+  await shop.route("**/api/orders", (route) => {
+    keys.push(route.request().postDataJSON().key);
+    return route.fulfill({ status: 409, json: { code: "key_expired", detail: "Too old." } });
+  });
+  await button(shop, "Place order").click();
+  await sees(shop, "Too old.");
+  await button(shop, "Start a new order").click();
+
+  assert.match(keys[0], /^[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[89ab][\da-f]{3}-[\da-f]{12}$/);
+  const madeAt = Number.parseInt(keys[0].replace("-", "").slice(0, 12), 16);
+  assert.ok(Math.abs(madeAt - Date.now()) < 600_000, keys[0]);
+});
+
 test("on a phone, a new order comes into view above a declined one", async () => {
   const { shop } = await openShop(PHONE);
   await shop.getByLabel("Card").selectOption("declined");

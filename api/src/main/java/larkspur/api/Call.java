@@ -1,6 +1,7 @@
 package larkspur.api;
 
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.platform.MemoryBudget;
@@ -62,6 +63,11 @@ final class Call {
 
     boolean isAbandoned() {
         return abandoned;
+    }
+
+    /** See {@link Exchange#sentAfterNanos}. */
+    OptionalLong sentAfterNanos() {
+        return exchange.sentAfterNanos();
     }
 
     /** See {@link Exchange#whenCallerAnswers}. */

@@ -1,5 +1,7 @@
 package larkspur.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,58 +13,79 @@ import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.platform.Loop;
+import larkspur.platform.Pauses;
 import larkspur.transport.Headers;
 
 /**
  * A shard takes an order only with a token that it issued after it last refused that key. A caller may carry the token itself.
- * For one that doesn't, the node does, and comes back with a new token only while that caller is still there.
+ * To one that doesn't, the node lends a token, by when the key may last have been refused:
+ *
+ * <ul>
+ *   <li>Before the request was sent: at once.
+ *   <li>While it may have been on its way: once the caller has shown that it still waits.
+ *   <li>After it may have arrived: not at all.
+ * </ul>
  */
 final class FencingTokens {
     static final String HEADER = "fencing-token";
 
+    private static final String NAME = "Fencing-Token";
     private static final Pattern NUMBER = Pattern.compile("\\d{1,18}");
-    /** A caller behind a proxy may have gone unseen, and been refused elsewhere, once its request is this old. */
-    private static final Duration YOUNG = Duration.ofSeconds(1);
-    /** For this long after a refusal a try from before it may still arrive, since TCP goes on sending for a closed socket. */
-    private static final Duration STRAGGLING = Duration.ofMinutes(5);
+    /** How long a request may have been on its way, since TCP goes on sending for a closed socket. */
+    private static final Duration LONGEST_TRANSIT = Duration.ofMinutes(5);
 
     private static final Duration LONGEST_ROUND_TRIP = Duration.ofSeconds(1);
 
+    /** Every refusal that the token overrides came before this node first learned it. */
     private record Known(long token, long learnedNanos) {}
 
     private final Loop loop;
     private final Cluster cluster;
     private final Map<Integer, Known> byShard = new HashMap<>();
+    private boolean required;
 
     FencingTokens(Loop loop, Cluster cluster) {
         this.loop = loop;
         this.cluster = cluster;
     }
 
-    static OptionalLong read(Headers headers) {
+    void require(boolean required) {
+        this.required = required;
+    }
+
+    OptionalLong read(Headers headers) {
         String text = headers.get(HEADER);
         if (text == null || text.isEmpty()) {
+            if (required) {
+                throw Problem.invalid(NAME, "is missing, and this cluster requires it: send 0 at first");
+            }
             return OptionalLong.empty();
         }
         if (!NUMBER.matcher(text).matches()) {
-            throw Problem.invalid("Fencing-Token", "must be 0, or the number that an answer gave");
+            throw Problem.invalid(NAME, "must be 0, or the number that an answer gave");
         }
         return OptionalLong.of(Long.parseLong(text));
     }
 
     /** Places an order for a caller that sent no token. The outcome is never a stale token. */
     void placeFor(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
+        Placing placing = new Placing(call, shard, order, then);
         Known known = byShard.get(shard);
-        Placing placing = new Placing(call, shard, order.setFencingToken(known == null ? 0 : known.token), then);
-        if (known != null && loop.nanoTime() - known.learnedNanos < STRAGGLING.toNanos()) {
-            placing.runIfCallerIsThere();
-        } else {
-            placing.run();
-        }
+        // Token 0 overrides no refusal, so any request may carry it.
+        placing.ask(known != null && known.learnedNanos - placing.sentAfterNanos <= 0 ? known.token : 0);
     }
 
-    private final class Placing implements Runnable, Consumer<Cluster.Outcome> {
-        private final long sentNanos = loop.nanoTime() - cluster.recentPause().toNanos();
+    private Known learn(int shard, long token) {
+        return byShard.compute(
+                shard, (_, old) -> old != null && old.token == token ? old : new Known(token, loop.nanoTime()));
+    }
+
+    private final class Placing implements Consumer<Cluster.Outcome> {
+        /** At the earliest, since it may have lain in its socket. */
+        private final long arrivedNanos =
+                loop.nanoTime() - cluster.recentPause().plus(Pauses.UNNOTICED).toNanos();
+
+        private final long sentAfterNanos;
         private final Call call;
         private final int shard;
         private final PlaceOrder.Builder order;
@@ -70,32 +93,17 @@ final class FencingTokens {
         private int doubts;
 
         Placing(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
+            this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - LONGEST_TRANSIT.toNanos());
             this.call = call;
             this.shard = shard;
             this.order = order;
             this.then = then;
         }
 
-        /** A hang-up may be any distance behind its request, so the caller has to answer. Not every system can tell that. */
-        void runIfCallerIsThere() {
-            doubts = 2;
-            Loop.Timer silence = loop.schedule(LONGEST_ROUND_TRIP, () -> {
-                doubts = Integer.MAX_VALUE;
-                then.accept(Cluster.Undecided.UNAVAILABLE);
-            });
-            Runnable lift = () -> {
-                if (--doubts == 0) {
-                    silence.cancel();
-                    run();
-                }
-            };
-            call.whenCallerAnswers(lift);
-            LateWrites.afterHangUps(loop, lift);
-        }
-
-        @Override
-        public void run() {
-            cluster.ask(shard, Request.newBuilder().setPlace(order).build(), Duration.ZERO, call::isAbandoned, this);
+        void ask(long token) {
+            Request request =
+                    Request.newBuilder().setPlace(order.setFencingToken(token)).build();
+            cluster.ask(shard, request, Duration.ZERO, call::isAbandoned, this);
         }
 
         @Override
@@ -104,16 +112,34 @@ final class FencingTokens {
                 then.accept(outcome);
                 return;
             }
-            // The requests that are still to be read from before a long pause must not get this token.
-            if (cluster.recentPause().compareTo(YOUNG) < 0) {
-                byShard.put(shard, new Known(reply.getFencingToken(), loop.nanoTime()));
-            }
-            if (loop.nanoTime() - sentNanos < YOUNG.toNanos()) {
-                order.setFencingToken(reply.getFencingToken());
-                runIfCallerIsThere();
+            Known known = learn(shard, reply.getFencingToken());
+            long unrefusedNanos =
+                    Math.max(MILLISECONDS.toNanos(reply.getUnrefusedMillis()), loop.nanoTime() - known.learnedNanos);
+            long refusedNanos = loop.nanoTime() - unrefusedNanos;
+            if (refusedNanos - sentAfterNanos < 0) {
+                ask(known.token);
+            } else if (refusedNanos - arrivedNanos < 0) {
+                askIfCallerIsThere(known.token);
             } else {
                 then.accept(Cluster.Undecided.UNAVAILABLE);
             }
+        }
+
+        /** A hang-up may be any distance behind its request, so the caller has to answer. */
+        private void askIfCallerIsThere(long token) {
+            doubts = 2;
+            Loop.Timer silence = loop.schedule(LONGEST_ROUND_TRIP, () -> {
+                doubts = Integer.MAX_VALUE;
+                then.accept(Cluster.Undecided.UNAVAILABLE);
+            });
+            Runnable lift = () -> {
+                if (--doubts == 0) {
+                    silence.cancel();
+                    ask(token);
+                }
+            };
+            call.whenCallerAnswers(lift);
+            LateWrites.afterHangUps(loop, lift);
         }
     }
 }

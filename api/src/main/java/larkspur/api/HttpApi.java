@@ -46,6 +46,7 @@ public final class HttpApi implements HttpHandler {
     private final RequestMetrics metrics;
     private final Router router;
     private final LateWrites lateWrites;
+    private final FencingTokens tokens;
 
     /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
     public HttpApi(
@@ -61,6 +62,7 @@ public final class HttpApi implements HttpHandler {
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
         this.lateWrites = new LateWrites(loop, cluster);
+        this.tokens = new FencingTokens(loop, cluster);
         LastCalls lastCalls = new LastCalls(loop);
         cluster.addToReports(report -> {
             metrics.report(report);
@@ -68,7 +70,7 @@ public final class HttpApi implements HttpHandler {
         });
 
         Shards shards = new Shards(loop, cluster);
-        OrderEndpoints orders = new OrderEndpoints(loop, shards, new FencingTokens(loop, cluster), cluster.budget());
+        OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
         NodeEndpoints fleet = new NodeEndpoints(cluster);
@@ -119,6 +121,11 @@ public final class HttpApi implements HttpHandler {
     /** Call it on the loop. */
     public void replaceKeys(Keys keys) {
         guard = new Guard(keys, clock);
+    }
+
+    /** Sets whether an order without a Fencing-Token is refused. It is not at first. Call it on the loop. */
+    public void requireFencingTokens(boolean required) {
+        tokens.require(required);
     }
 
     @Override

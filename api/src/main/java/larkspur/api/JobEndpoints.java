@@ -37,7 +37,7 @@ final class JobEndpoints {
     Runnable start(Call call) {
         Filters.JobBody body = Filters.read(call.json());
         DeadLetterFilter filter = body.filter();
-        String key = IdempotencyKey.read(call.headers());
+        UUID key = IdempotencyKey.readDigest(call.headers());
         Optional<Preview> preview = body.preview().map(text -> Preview.parse(text, verb, filter, shards.count()));
         if (call.query().flag("dry_run")) {
             if (preview.isPresent()) {
@@ -45,7 +45,7 @@ final class JobEndpoints {
             }
             return () -> preview(call, filter);
         }
-        UUID bits = key == null ? new UUID(random.nextLong(), random.nextLong()) : IdempotencyKey.digest(key);
+        UUID bits = key == null ? new UUID(random.nextLong(), random.nextLong()) : key;
         StartJob spec = StartJob.newBuilder()
                 .setId(idPrefix
                         + HEX.toHexDigits(bits.getMostSignificantBits())

@@ -1,7 +1,10 @@
 package larkspur.api;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import larkspur.intake.v1.ListOrders;
@@ -42,16 +45,17 @@ final class OrderEndpoints {
             return () -> call.shed(spell.get());
         }
         String customer = call.customer();
-        String key = IdempotencyKey.read(call.headers());
+        IdempotencyKey key = IdempotencyKey.read(call.headers());
         if (key == null) {
             throw Problem.invalid(
                     IdempotencyKey.NAME, "is missing: send a new one with each order, and the same with each retry");
         }
         PlaceOrder.Builder order = OrderInput.read(call.json())
                 .setCustomer(customer)
-                .setIdempotencyKey(key)
+                .setIdempotencyKey(key.text())
+                .setRepeatOnly(key.flaw() != null)
                 .setTraceparent(Traceparent.read(call.headers()));
-        FencingTokens.read(call.headers()).ifPresent(order::setFencingToken);
+        tokens.read(call.headers()).ifPresent(order::setFencingToken);
         return new Question(call, customer, Request.newBuilder().setPlace(order), Duration.ZERO, ACCEPTED);
     }
 
@@ -77,9 +81,9 @@ final class OrderEndpoints {
         return call -> {
             OrderName name = name(call);
             Request.Builder request = action.apply(Request.newBuilder(), name);
-            String key = IdempotencyKey.read(call.headers());
+            UUID key = IdempotencyKey.readDigest(call.headers());
             if (key != null) {
-                request.setActionKey(IdempotencyKey.digest(key).getMostSignificantBits());
+                request.setActionKey(key.getMostSignificantBits());
             }
             return () -> LatestAction.find(
                     loop,
@@ -147,6 +151,9 @@ final class OrderEndpoints {
             if (reply.getRefusal() == Refusal.STALE_TOKEN) {
                 call.fail(Problem.of(Refusal.STALE_TOKEN)
                         .with(FencingTokens.HEADER, Long.toString(reply.getFencingToken())));
+            } else if (reply.getRefusal() == Refusal.NOT_A_REPEAT) {
+                IdempotencyKey key = requireNonNull(IdempotencyKey.read(call.headers()));
+                call.fail(Problem.invalid(IdempotencyKey.NAME, requireNonNull(key.flaw())));
             } else if (reply.hasRefusal()) {
                 call.fail(Problem.of(reply.getRefusal()));
             } else if (request.hasList()) {

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class Problem extends RuntimeException {
     private static final long serialVersionUID = 1;
     private static final int MAX_ECHO_CHARS = 200;
+    /** A name and not a link, so that it is the same from every node. */
+    private static final String TYPE_PREFIX = "urn:larkspur:problem:";
+
     private static final Pattern UNPRINTABLE = Pattern.compile("\\p{C}");
     private static final Map<Integer, String> TITLES = Map.ofEntries(
             Map.entry(400, "Bad Request"),
@@ -95,6 +98,13 @@ final class Problem extends RuntimeException {
         return switch (refusal) {
             case NOT_FOUND -> notFound("This customer has no such order.");
             case KEY_REUSED -> keyReused("an order");
+            case NOT_A_REPEAT -> invalid(IdempotencyKey.NAME, "can't be used for a new order");
+            case KEY_EXPIRED ->
+                new Problem(
+                                422,
+                                "key_expired",
+                                "This Idempotency-Key is so old that it may have been forgotten. Look for its order in the customer's list before you use a new key.")
+                        .in(IdempotencyKey.NAME);
             case BACKLOG_FULL -> refused("backlog_full", "Too many orders are waiting to settle.");
             case STORAGE_FULL -> refused("storage_full", "There is no room to store the order.");
             case STALE_TOKEN ->
@@ -172,7 +182,7 @@ final class Problem extends RuntimeException {
         return new HttpResponse(
                 status,
                 headers,
-                Json.object(json -> json.writeStringProperty("type", "about:blank")
+                Json.object(json -> json.writeStringProperty("type", TYPE_PREFIX + code)
                         .writeStringProperty("title", TITLES.get(status))
                         .writeNumberProperty("status", status)
                         .writeStringProperty("code", code)

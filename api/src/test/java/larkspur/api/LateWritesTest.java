@@ -37,7 +37,8 @@ class LateWritesTest {
                     }
                 })) {
             try (Socket socket = new Socket(loopback, server.address().getPort())) {
-                socket.getOutputStream().write("POST / HTTP/1.1\r\nContent-Length: 0\r\n\r\n".getBytes(ISO_8859_1));
+                socket.getOutputStream()
+                        .write("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 0\r\n\r\n".getBytes(ISO_8859_1));
                 read.join();
             } finally {
                 hungUp.complete(null);

@@ -190,7 +190,14 @@ class PlacingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"KEY_REUSED, 422", "BACKLOG_FULL, 503", "STORAGE_FULL, 503", "NOT_STUCK, 409", "NOT_FOUND, 404"})
+    @CsvSource({
+        "KEY_REUSED, 422",
+        "KEY_EXPIRED, 422",
+        "BACKLOG_FULL, 503",
+        "STORAGE_FULL, 503",
+        "NOT_STUCK, 409",
+        "NOT_FOUND, 404"
+    })
     void passesRefusalsOn(Refusal refusal, int status) {
         rig.cluster.reply((_, _) -> Reply.newBuilder().setRefusal(refusal));
         assertProblem(place(ORDER), status, Json.name(refusal));

@@ -60,6 +60,7 @@ final class Rig {
         assertThat(response.status()).as(response.text()).isEqualTo(status);
         assertThat(response.headers().get("content-type")).isEqualTo("application/problem+json");
         assertThat(json(response).required("code").asString()).isEqualTo(code);
+        assertThat(json(response).required("type").asString()).isEqualTo("urn:larkspur:problem:" + code);
     }
 
     static void assertInvalid(HttpResponse response, String field, String cause) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import java.util.List;
+import java.util.stream.Stream;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -20,7 +21,7 @@ class RoutesTest {
             List<String> roles = OpenApi.operation(route)
                     .required("security")
                     .valueStream()
-                    .flatMap(scheme -> scheme.propertyNames().stream())
+                    .map(scheme -> scheme.required("bearer").required(0).asString())
                     .toList();
             assertThat(roles.isEmpty()).as(route.name()).isEqualTo(!route.name().contains("/v1/"));
             if (!roles.isEmpty()) {
@@ -75,6 +76,27 @@ class RoutesTest {
         assertThat(parsed.isOpenapi31()).isTrue();
     }
 
+    /** A generator takes 32 bits where it is not told. */
+    @Test
+    void everyIntegerOfTheDescriptionHasAWidth() {
+        assertThat(integersWithoutAFormat(OpenApi.DOCUMENT)).isEmpty();
+    }
+
+    /** A generated client reads every success of an operation as the first. */
+    @Test
+    void allSuccessesOfAnOperationHaveOneSchema() {
+        for (Route route : rig.api.routes()) {
+            assertThat(OpenApi.operation(route)
+                            .required("responses")
+                            .propertyStream()
+                            .filter(response -> response.getKey().startsWith("2"))
+                            .map(response -> response.getValue().required("content"))
+                            .distinct())
+                    .as(route.name())
+                    .hasSize(1);
+        }
+    }
+
     @Test
     void tellsAnUnknownPathFromAnUnknownMethod() {
         for (String path : List.of("/", "", "*", "/v1/orders", "/v1/customers/alice/orders/o1/x")) {
@@ -100,6 +122,14 @@ class RoutesTest {
                         "larkspur_http_requests_seconds_count{method=\"POST\",route=\"/v1/customers/{customer}/orders\",status=\"202\"} 2")
                 .contains("_sum{method=\"GET\",route=\"/v1/customers/{customer}/orders/{id}?wait\",status=\"503\"} 5.0")
                 .doesNotContain("alice");
+    }
+
+    private static Stream<JsonNode> integersWithoutAFormat(JsonNode node) {
+        JsonNode type = node.path("type");
+        boolean integer = (type.isArray() ? type.path(0) : type).stringValue("").equals("integer");
+        return integer && !node.has("format")
+                ? Stream.of(node)
+                : node.valueStream().flatMap(RoutesTest::integersWithoutAFormat);
     }
 
     private HttpResponse call(Route route, Headers headers) {

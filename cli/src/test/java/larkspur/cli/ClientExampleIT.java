@@ -24,11 +24,14 @@ class ClientExampleIT {
             example.environment()
                     .put("STOREFRONT_KEY", cluster.file().path("storefront_key").asString());
 
-            assertThat(Run.of(example, "").succeeded().out())
+            String first = Run.of(example, "").succeeded().out();
+            assertThat(first)
                     .containsSubsequence("Placed: PENDING", "Now at DONE", "Result: CONFIRMED", "Orders of alice: 1");
             cluster.kill(2);
+            String keyLine = first.lines().findFirst().orElseThrow();
+            example.command().add(keyLine.substring("Key: ".length()));
             assertThat(Run.of(example, "").succeeded().out().lines())
-                    .containsExactly("Placed: CONFIRMED", "Result: CONFIRMED", "Orders of alice: 1");
+                    .containsExactly(keyLine, "Placed: CONFIRMED", "Result: CONFIRMED", "Orders of alice: 1");
         }
     }
 }

@@ -27,7 +27,8 @@ import tools.jackson.databind.json.JsonMapper;
 public final class OrderClient implements AutoCloseable {
     private static final Duration POLL_GAP = Duration.ofMillis(20);
 
-    private static final Set<String> CONTENT_FAULTS = Set.of("invalid_request", "too_large", "key_reused", "key_expired");
+    private static final Set<String> CONTENT_FAULTS =
+            Set.of("invalid_request", "too_large", "key_reused", "key_expired");
 
     private static final JsonMapper JSON = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -133,7 +134,8 @@ public final class OrderClient implements AutoCloseable {
                 break;
             }
             // A node that is stopping ends every wait at once.
-            LockSupport.parkNanos(Collections.min(List.of(POLL_GAP, wait.patience())).toNanos());
+            LockSupport.parkNanos(
+                    Collections.min(List.of(POLL_GAP, wait.patience())).toNanos());
         }
         return now;
     }

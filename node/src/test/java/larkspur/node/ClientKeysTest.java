@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderRef;
@@ -20,6 +22,7 @@ import larkspur.intake.v1.Gathered;
 import larkspur.intake.v1.KeyEpoch;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.PlaceOrder;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
@@ -32,7 +35,6 @@ import larkspur.rules.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a client's idempotency key lasts. */
 class ClientKeysTest {
@@ -143,15 +145,78 @@ class ClientKeysTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A key is forgotten a window after its order was archived",
-            withExceptions = AssertionError.class)
-    void aKeyLastsForAsLongAsItsOrderCanBeRead() {
-        Order order = finish("key");
-        archive(order);
-        passWindows(3);
+    void aDatedKeyMakesNoSecondOrderOnceItIsForgotten() {
+        String key = datedKey(bench.wallMillis, 1);
+        String ahead = datedKey(bench.wallMillis + Duration.ofMinutes(59).toMillis(), 2);
+        archive(finish(key));
+        archive(finish(ahead.toUpperCase(Locale.ROOT)));
+        passDays(3);
 
-        assertLeadsToArchive("key", order);
+        assertThat(rowsOf('k') + rowsOf('f')).isZero();
+        bench.shortOfDisk = true;
+        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(bench.place("ada", ahead.toUpperCase(Locale.ROOT), "tok").getRefusal())
+                .isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
+    void anOldDatedKeyIsTakenUnlessOneAsYoungHasBeenDropped() {
+        long startMillis = bench.wallMillis;
+        Order kept = finish(datedKey(startMillis, 1));
+        passDays(3);
+        assertThat(bench.place(datedKey(startMillis, 2)).getId()).isNotEmpty();
+        bench.payment.answer("declined");
+
+        long droppedMillis = bench.wallMillis;
+        archive(finish("dropped"));
+        passDays(3);
+
+        assertThat(bench.place(datedKey(startMillis, 1)).getId()).isEqualTo(kept.getId());
+        assertThat(bench.place("ada", datedKey(startMillis, 3), "tok").getRefusal())
+                .isEqualTo(Refusal.KEY_EXPIRED);
+        assertThat(bench.place(datedKey(droppedMillis + Duration.ofHours(2).toMillis(), 4))
+                        .getId())
+                .isNotEmpty();
+    }
+
+    @Test
+    void aClockThatWasOnceFarAheadRefusesNoNewDatedKey() {
+        long yearMillis = Duration.ofDays(365).toMillis();
+        bench.wallMillis += yearMillis;
+        archive(finish("key"));
+        bench.wallMillis -= yearMillis;
+        passDays(3);
+
+        assertThat(bench.place(datedKey(bench.wallMillis, 1)).getId()).isNotEmpty();
+    }
+
+    @Test
+    void aDatedKeyThatTheEarlierReleaseForgotMakesNoSecondOrder() {
+        String key = datedKey(bench.wallMillis, 1);
+        archive(finish(key));
+        passDays(3);
+        EPOCH.set(
+                bench.intake,
+                EPOCH.get(bench.intake).toBuilder().clearDroppedStamp().build());
+
+        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+        passDays(2);
+        assertThat(bench.place("ada", key, "tok").getRefusal()).isEqualTo(Refusal.KEY_EXPIRED);
+    }
+
+    @Test
+    void aKeyThatMayOnlyRepeatFindsItsOrderAndMakesNone() {
+        PlaceOrder.Builder order = PlaceOrder.newBuilder().setCustomer("ada").setIdempotencyKey("zoé");
+        assertThat(bench.ask(Request.newBuilder().setPlace(order.setRepeatOnly(true)))
+                        .getRefusal())
+                .isEqualTo(Refusal.NOT_A_REPEAT);
+        Order stored = bench.ask(Request.newBuilder().setPlace(order.setRepeatOnly(false)))
+                .getOrder();
+
+        Reply repeat = bench.ask(Request.newBuilder().setPlace(order.setRepeatOnly(true)));
+        assertThat(repeat.getRepeated()).isTrue();
+        assertThat(repeat.getOrder().getId()).isEqualTo(stored.getId());
+        assertThat(rowsOf('k')).isOne();
     }
 
     @Test
@@ -283,6 +348,16 @@ class ClientKeysTest {
     private void assertLeadsToArchive(String key, Order order) {
         Reply reply = bench.place("ada", key, "tok");
         assertThat(reply.getLookup().getFrom()).isEqualTo(keyOf(order));
+    }
+
+    private static String datedKey(long millis, int serial) {
+        return new UUID(millis << 16 | 0x7000, Long.MIN_VALUE + serial).toString();
+    }
+
+    /** On both clocks. */
+    private void passDays(int days) {
+        bench.wallMillis += Duration.ofDays(days).toMillis();
+        passWindows(days);
     }
 
     private void passWindows(int windows) {

@@ -53,9 +53,14 @@ export function now() {
   return Date.now() + skewMs;
 }
 
-/** An idempotency key. crypto.randomUUID is missing from pages that are not served over TLS. */
+/** An idempotency key: a UUIDv7, whose time lets a cluster refuse it once it may have been forgotten. */
 export function newKey() {
-  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const bytes = crypto.getRandomValues(new Uint8Array(10));
+  bytes[0] = 0x70 | (bytes[0] & 0x0f);
+  bytes[2] = 0x80 | (bytes[2] & 0x3f);
+  const time = Math.round(now()).toString(16).padStart(12, "0");
+  const random = Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  return (time + random).replace(/(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
 }
 
 /** Waits about this long, and then until the page is in view, so that a forgotten tab asks for nothing. */

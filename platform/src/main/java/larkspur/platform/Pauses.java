@@ -8,6 +8,8 @@ public final class Pauses {
     private static final Duration BEAT = Duration.ofMillis(100);
     /** A busy loop is late by less. */
     private static final Duration SHORTEST = Duration.ofMillis(250);
+    /** The loop may have stood still for this much longer than {@link #recent} says. */
+    public static final Duration UNNOTICED = BEAT.plus(SHORTEST);
     /** How long the loop must have run before the input that gathered during a pause counts as read. */
     private static final int CATCH_UP_BEATS = 5;
 

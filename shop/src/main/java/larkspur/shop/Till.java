@@ -44,6 +44,12 @@ record Till(OrderClient orders) {
                 return Json.problem(
                         409, "key_reused", "Your order had already been placed, without your later changes.");
             }
+            if (e.problem().code().equals("key_expired")) {
+                return Json.problem(
+                        409,
+                        "key_expired",
+                        "This basket is too old to order. If it is not among your orders, please start a new one.");
+            }
             if (e.problem().field().equals("ship_to.name")) {
                 return Json.problem(400, "Please give a name for the delivery. Your order was not placed.");
             }

@@ -111,7 +111,7 @@ async function buy(event) {
     checkout.settle(key, { state: "placed", quantities, name, card, address });
     showOrdersSoon();
   } catch (failure) {
-    if (failure.code === "key_reused") {
+    if (failure.code === "key_reused" || failure.code === "key_expired") {
       // What was ordered is not known here, so no basket is shown for it.
       checkout.settle(key, { state: "placed", quantities: {} });
     } else if (failure.code === "refused" || failure.status === INVALID) {

@@ -3,6 +3,7 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.OptionalLong;
 import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
@@ -16,6 +17,7 @@ final class HeldRequest implements Exchange {
     private final HttpRequest request;
     private Runnable onAbandoned = () -> {};
     private boolean closed;
+    private OptionalLong sentAfterNanos = OptionalLong.empty();
     private @Nullable HttpResponse response;
 
     HeldRequest(World world, int node, HttpRequest request) {
@@ -37,6 +39,12 @@ final class HeldRequest implements Exchange {
     /** Its caller has hung up, but the news of that is still on its way. */
     HeldRequest fromAClosedSocket() {
         closed = true;
+        return this;
+    }
+
+    /** Its connection has carried the answer to another order just now. */
+    HeldRequest onAConnectionInUse() {
+        sentAfterNanos = OptionalLong.of(server.loop().nanoTime());
         return this;
     }
 
@@ -63,6 +71,11 @@ final class HeldRequest implements Exchange {
     @Override
     public void onAbandoned(Runnable task) {
         onAbandoned = task;
+    }
+
+    @Override
+    public OptionalLong sentAfterNanos() {
+        return sentAfterNanos;
     }
 
     @Override

@@ -3,6 +3,7 @@ package larkspur.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import larkspur.api.HttpApi;
 import larkspur.client.ApiRequests;
 import larkspur.client.FencingTokens;
 import larkspur.load.Requests;
@@ -11,7 +12,6 @@ import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Tries that outlive their callers. Node 0 leads the one shard. */
@@ -148,18 +148,38 @@ class LateRequestTest {
         assertThat(orders()).isZero();
     }
 
-    /** No node can tell this try from the retry that {@link #aCallerWithoutATokenIsAcceptedAtOnceWhenThereIsRoomAgain} sends. */
+    /** This caller would answer no question, so its order shows that none was asked. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "A try without a Fencing-Token that a proxy holds up, and whose hang-up it hides, can follow a refusal",
-            withExceptions = AssertionError.class)
-    void aTryWithoutATokenThatAProxyHeldUpMakesNoOrderAfterARefusal() {
+    void aRequestThatWasSentAfterTheRefusalDoesNotWaitForItsCaller() {
+        refuse(order);
+
+        HeldRequest next = new HeldRequest(world, 1, order).onAConnectionInUse().fromAClosedSocket();
+        assertThat(next.arrive().awaitResponse(LONG).status()).isEqualTo(202);
+    }
+
+    @Test
+    void aTryOnAConnectionThatWasLastAnsweredBeforeTheRefusalIsNotLentTheNewestToken() {
+        HeldRequest late = new HeldRequest(world, 1, order).onAConnectionInUse().fromAClosedSocket();
+        refuse(order);
+        new HeldRequest(world, 1, order).fromAClosedSocket().arrive().awaitResponse(LONG);
+
+        assertThat(late.arrive().awaitResponse(LONG).text()).contains("unavailable");
+        assertThat(orders()).isZero();
+    }
+
+    /** Without that setting, no node can tell this try from the retry that {@link #aCallerWithoutATokenIsAcceptedAtOnceWhenThereIsRoomAgain} sends. */
+    @Test
+    void aTryThatAProxyHeldUpMakesNoOrderAfterARefusalWhereTokensAreRequired() {
+        Wire.Server server = world.fleet.server(1);
+        server.loop().execute(() -> ((HttpApi) server.handler()).requireFencingTokens(true));
         HeldRequest inTheProxy = new HeldRequest(world, 1, order);
         refuse(order);
-        inTheProxy.arrive();
 
+        assertThat(inTheProxy.arrive().awaitResponse(LONG).text()).contains("Fencing-Token is missing");
         assertThat(orders()).isZero();
+        FencingTokens tokens = new FencingTokens();
+        assertThat(tokens.renewFrom(send(1, tokens.addTo(order, 0)), 0)).isTrue();
+        assertThat(send(1, tokens.addTo(order, 0)).status()).isEqualTo(202);
     }
 
     private void awaitNodes() {

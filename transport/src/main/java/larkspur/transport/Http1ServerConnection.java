@@ -3,7 +3,9 @@ package larkspur.transport;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONNECTION;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.DATE;
+import static io.netty.handler.codec.http.HttpHeaderNames.HOST;
 import static io.netty.handler.codec.http.HttpHeaderNames.UPGRADE;
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_0;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import io.netty.buffer.ByteBuf;
@@ -87,6 +89,8 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
                         case TooLongHttpHeaderException _ -> Unreadable.HEAD_TOO_LARGE;
                         case Throwable _ -> Unreadable.MALFORMED;
                     });
+        } else if (part instanceof HttpMessage head && !hasValidHost(head)) {
+            stopReading(Unreadable.NO_HOST);
         } else if (part instanceof HttpMessage head
                 && HttpUtil.getContentLength(head, 0L) > caller.server.maxBodyBytes) {
             stopReading(Unreadable.bodyOver(caller.server.maxBodyBytes));
@@ -97,6 +101,12 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
         if (reading != null) {
             reading.holdMemory();
         }
+    }
+
+    /** RFC 9112, section 3.2. Only HTTP/1.0 may leave it out. */
+    private static boolean hasValidHost(HttpMessage head) {
+        int hosts = head.headers().getAll(HOST).size();
+        return hosts == 1 || (hosts == 0 && head.protocolVersion().equals(HTTP_1_0));
     }
 
     private void begin(io.netty.handler.codec.http.HttpRequest head) {
@@ -346,10 +356,13 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             }
         }
 
-        /** HTTP/1.1 has no ping, and some proxies take an interim answer for the final one. But a closed socket acknowledges no data. */
+        /**
+         * HTTP/1.1 has no ping, and some proxies take an interim answer for the final one. But a closed socket acknowledges no data.
+         * Where the system doesn't tell what was acknowledged, the task never runs.
+         */
         @Override
         public void whenCallerAnswers(Runnable task) {
-            if (isUnanswered() && encoder.sendByteAhead(caller.channel)) {
+            if (SendQueue.CAN_ASK && isUnanswered() && encoder.sendByteAhead(caller.channel)) {
                 caller.outflow.whenSent().addListener(_ -> awaitAcknowledgement(task));
             }
         }
@@ -410,6 +423,10 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             if (!keepAlive || !chunksAllowed) {
                 head.headers().add(CONNECTION, keepAlive ? "keep-alive" : "close");
             }
+            // RFC 9110, section 15.5.22. HTTP/2 forbids both headers.
+            if (caller.lacksTls()) {
+                head.headers().add(UPGRADE, "TLS/1.3, HTTP/1.1").add(CONNECTION, UPGRADE);
+            }
             caller.channel.write(head);
         }
 
@@ -420,6 +437,10 @@ final class Http1ServerConnection extends SimpleChannelInboundHandler<HttpObject
             }
             if (keepAlive) {
                 turns.remove();
+                // RFC 9112, section 9.3.2: a client pipelines nothing behind a POST.
+                if (isPost() && turns.isEmpty() && firstByteSecond == NEVER) {
+                    caller.noteRoundTrip(caller.server.loop.nanoTime());
+                }
                 if (firstByteSecond != NEVER) {
                     firstByteSecond = caller.server.seconds();
                 }

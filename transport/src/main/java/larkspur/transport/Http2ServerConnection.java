@@ -37,6 +37,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
 
     private long pingsSent;
     private long pingsAnswered;
+    private long pingedNanos;
     private @Nullable HttpRequest upgradeRequest;
     private int requestsInTurn;
     private int lastStreamToServe = Integer.MAX_VALUE;
@@ -214,10 +215,11 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
     /** A reset that the caller had sent by then lies before this answer, and has ended its stream's doubt. */
     @Override
     void onPingAnswered(long data) {
-        if (data != pingsSent) {
+        if (data != pingsSent || data == pingsAnswered) {
             return;
         }
         pingsAnswered = data;
+        caller.noteRoundTrip(pingedNanos);
         for (Iterator<Doubt> each = doubts.values().iterator(); each.hasNext(); ) {
             Doubt doubt = each.next();
             if (doubt.ping() <= data) {
@@ -230,6 +232,7 @@ final class Http2ServerConnection extends Http2Endpoint<Http2ServerConnection.St
 
     private void pingIfInDoubt() {
         if (!doubts.isEmpty() && pingsAnswered == pingsSent) {
+            pingedNanos = caller.server.loop.nanoTime();
             writer.ping(false, ++pingsSent);
         }
     }

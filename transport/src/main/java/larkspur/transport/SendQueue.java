@@ -16,8 +16,7 @@ import java.lang.invoke.MethodHandle;
 /** What the kernel has taken of a socket's output, and the other end has not acknowledged. Java has no call for that. */
 final class SendQueue {
     private static final long SIOCOUTQ = 0x5411;
-    private static final boolean CAN_ASK =
-            "Linux".equals(System.getProperty("os.name")) && PlatformDependent.hasUnsafe();
+    static final boolean CAN_ASK = "Linux".equals(System.getProperty("os.name")) && PlatformDependent.hasUnsafe();
 
     @SuppressWarnings("restricted")
     private static final MethodHandle IOCTL = Linker.nativeLinker()
@@ -28,20 +27,17 @@ final class SendQueue {
 
     private SendQueue() {}
 
-    /** True also where the system doesn't tell. Call it on the loop, while the channel is open. */
+    /** False also if the system fails to tell. Call it only if it {@link #CAN_ASK}, on the loop, while the channel is open. */
     static boolean isEmpty(Channel channel) {
-        if (!CAN_ASK) {
-            return true;
-        }
         Object socket = ((AbstractNioChannel) channel).unsafe().ch();
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = PlatformDependent.getInt(
                     socket,
                     PlatformDependent.objectFieldOffset(socket.getClass().getDeclaredField("fdVal")));
             MemorySegment bytes = arena.allocate(JAVA_INT);
-            return (int) IOCTL.invokeExact(descriptor, SIOCOUTQ, bytes) != 0 || bytes.get(JAVA_INT, 0) == 0;
+            return (int) IOCTL.invokeExact(descriptor, SIOCOUTQ, bytes) == 0 && bytes.get(JAVA_INT, 0) == 0;
         } catch (NoSuchFieldException _) {
-            return true;
+            return false;
         } catch (Throwable e) {
             throw new AssertionError("ioctl throws nothing", e);
         }

@@ -12,6 +12,8 @@ record Unreadable(int status, String cause) {
     static final Unreadable MALFORMED =
             new Unreadable(400, "The request is not valid HTTP: check its request line, headers and chunk sizes.");
 
+    static final Unreadable NO_HOST = new Unreadable(400, "The request must have exactly one Host header.");
+
     static final Unreadable PLAIN_TEXT =
             new Unreadable(HttpServer.NEEDS_TLS, "This port speaks only TLS: use https://, with the cluster's CA.");
 

@@ -6,24 +6,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CallerPresenceTest {
     @AutoClose
     private final Rig rig = new Rig();
 
     @Test
+    @EnabledOnOs(OS.LINUX)
     void answersOverHttp1AreWholeThoughTheCallerWasAskedFirst() throws IOException {
         HttpServer server = rig.serve(
                 exchange -> exchange.whenCallerAnswers(() -> exchange.whenCallerAnswers(() -> Rig.echo(exchange))));
         try (Socket socket = Rig.connect(server.address().getPort())) {
-            write(socket, "POST /a HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\nconnection: close\r\n\r\n");
+            write(
+                    socket,
+                    "POST /a HTTP/1.1\r\nHost: a\r\n\r\nPOST /b HTTP/1.1\r\nHost: a\r\nconnection: close\r\n\r\n");
 
             assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
                     .matches("(?s)HTTP/1.1 200 OK\r\n.*POST /aHTTP/1.1 200 OK\r\n.*POST /b");
@@ -38,8 +42,7 @@ class CallerPresenceTest {
 
     /** The system's name is read once, so this needs a JVM of its own. */
     @Test
-    @ExpectedToFail(value = "only Linux is asked what was acknowledged", withExceptions = AssertionError.class)
-    void norOnAnotherSystem() throws Exception {
+    void aSystemThatCannotTellTakesNoCallerToBeThere() throws Exception {
         String java = ProcessHandle.current().info().command().orElseThrow();
         var command = new ProcessBuilder(java, "-Dos.name=FreeBSD", OnAnotherSystem.class.getName());
         command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
@@ -71,23 +74,51 @@ class CallerPresenceTest {
                 exchange.respond(HttpResponse.of(200, "text/plain", new byte[unreadBytes]));
                 return;
             }
-            rig.loop.schedule(Duration.ofMillis(200), () -> tooSoon.complete(false));
-            exchange.whenCallerAnswers(() -> {
-                tooSoon.complete(true);
+            rig.loop.schedule(Duration.ofMillis(200), () -> {
+                tooSoon.complete(false);
                 Rig.echo(exchange);
             });
+            exchange.whenCallerAnswers(() -> tooSoon.complete(true));
         });
         try (Socket socket = new Socket()) {
             socket.setReceiveBufferSize(1);
             socket.setSoTimeout((int) Rig.PATIENCE.toMillis());
             socket.connect(server.address());
-            write(socket, "GET /large HTTP/1.1\r\n\r\nPOST /b HTTP/1.1\r\nconnection: close\r\n\r\n");
+            write(
+                    socket,
+                    "GET /large HTTP/1.1\r\nHost: a\r\n\r\nPOST /b HTTP/1.1\r\nHost: a\r\nconnection: close\r\n\r\n");
 
             boolean taken = tooSoon.join();
             assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
                     .endsWith("POST /b");
             return taken;
         }
+    }
+
+    @Test
+    void onlyARequestThatFollowsTheAnswerToAPostIsKnownToBeSentAfterIt() throws IOException {
+        List<Boolean> known = new CopyOnWriteArrayList<>();
+        HttpServer server = rig.serve(exchange -> {
+            known.add(exchange.sentAfterNanos().isPresent());
+            rig.loop.schedule(Duration.ofMillis(20), () -> Rig.echo(exchange));
+        });
+        try (Socket socket = Rig.connect(server.address().getPort())) {
+            for (String request : List.of("GET /a", "POST /b", "POST /c")) {
+                write(socket, request + " HTTP/1.1\r\nHost: a\r\n\r\n");
+                StringBuilder answer = new StringBuilder();
+                while (answer.indexOf(request) < 0) {
+                    answer.append((char) socket.getInputStream().readNBytes(1)[0]);
+                }
+            }
+        }
+        try (Socket pipelining = Rig.connect(server.address().getPort())) {
+            write(
+                    pipelining,
+                    "POST /d HTTP/1.1\r\nHost: a\r\n\r\nPOST /e HTTP/1.1\r\nHost: a\r\nconnection: close\r\n\r\n");
+            pipelining.getInputStream().readAllBytes();
+        }
+
+        assertThat(known).containsExactly(false, false, true, false, false);
     }
 
     @Test

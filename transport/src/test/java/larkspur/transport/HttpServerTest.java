@@ -156,24 +156,30 @@ class HttpServerTest {
                 .limit(200)
                 .map(n -> "GET /" + n)
                 .toList();
-        String requests = String.join(" HTTP/1.1\r\n\r\n", paths) + " HTTP/1.1\r\nConnection: close\r\n\r\n";
+        String requests = String.join(" HTTP/1.1\r\nHost: a\r\n\r\n", paths)
+                + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n";
         assertThat(talk(server, requests)).containsSubsequence(paths);
     }
 
     @Test
     void refusesWhatIsNotHttp() throws IOException {
         HttpServer server = rig.serve(Rig::echo);
-        assertThat(talk(server, "GET /ok HTTP/1.1\r\n\r\nhello there\r\n\r\n"))
+        assertThat(talk(server, "GET /ok HTTP/1.1\r\nHost: a\r\n\r\nhello there\r\n\r\n"))
                 .containsSubsequence("200 OK", "400 Bad");
-        assertThat(talk(server, "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+        assertThat(talk(server, "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
                 .contains("400 Bad");
-        assertThat(talk(server, "POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n"))
+        assertThat(talk(server, "GET / HTTP/1.1\r\n\r\n")).contains(" 400 ", "one Host");
+        assertThat(talk(server, "GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n")).contains(" 400 ", "one Host");
+        assertThat(talk(server, "GET /old HTTP/1.0\r\n\r\n")).endsWith("GET /old");
+        assertThat(talk(server, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: -1\r\n\r\n"))
                 .contains("400 Bad");
-        assertThat(talk(server, "GET /" + "a".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
+        assertThat(talk(server, "GET /" + "a".repeat(20_000) + " HTTP/1.1\r\nHost: a\r\n\r\n"))
                 .contains(" 414 ");
-        assertThat(talk(server, "GET / HTTP/1.1\r\nA: " + "a".repeat(20_000) + "\r\n\r\n"))
+        assertThat(talk(server, "GET / HTTP/1.1\r\nHost: a\r\nA: " + "a".repeat(20_000) + "\r\n\r\n"))
                 .contains(" 431 ");
-        assertThat(talk(server, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
+        assertThat(talk(
+                        server,
+                        "POST / HTTP/1.1\r\nHost: a\r\nExpect: 100-continue\r\nContent-Length: 99999999999\r\n\r\n"))
                 .startsWith("HTTP/1.1 413");
     }
 
@@ -187,10 +193,10 @@ class HttpServerTest {
     void cutsOffSlowAndIdleCallers() throws IOException {
         HttpServer server = new HttpServer(rig.loop, Rig.ANY_PORT, null, 100, Rig::echo, Duration.ofMillis(10));
         assertThat(talk(server, "GET / HTTP/1.1\r\nHost:")).contains(" 408 ");
-        assertThat(talk(server, "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nab"))
+        assertThat(talk(server, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\n\r\nab"))
                 .contains(" 408 ");
         assertThat(talk(server, "")).isEmpty();
-        assertThat(talk(server, "GET /then-idle HTTP/1.1\r\n\r\n")).endsWith("GET /then-idle");
+        assertThat(talk(server, "GET /then-idle HTTP/1.1\r\nHost: a\r\n\r\n")).endsWith("GET /then-idle");
     }
 
     @Test
@@ -318,7 +324,7 @@ class HttpServerTest {
             abandoned.complete(null);
         }));
         try (Socket socket = Rig.connect(server.address().getPort())) {
-            socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(ISO_8859_1));
+            socket.getOutputStream().write("GET / HTTP/1.1\r\nHost: a\r\n\r\n".getBytes(ISO_8859_1));
         }
         assertThat(abandoned).succeedsWithin(Rig.PATIENCE);
     }
@@ -334,7 +340,8 @@ class HttpServerTest {
             });
         }
         try (Socket socket = Rig.connect(server.address().getPort())) {
-            String requests = "POST /a HTTP/1.1\r\n\r\nGET /b HTTP/1.1\r\n\r\nPOST /c HTTP/1.1\r\n\r\n";
+            String requests =
+                    "POST /a HTTP/1.1\r\nHost: a\r\n\r\nGET /b HTTP/1.1\r\nHost: a\r\n\r\nPOST /c HTTP/1.1\r\nHost: a\r\n\r\n";
             socket.getOutputStream().write(requests.getBytes(ISO_8859_1));
             socket.shutdownOutput();
 

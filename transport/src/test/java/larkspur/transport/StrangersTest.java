@@ -92,9 +92,9 @@ class StrangersTest {
                 }
             });
             try (Socket socket = Rig.connect(server.address().getPort())) {
-                String keyless = "GET /" + "x".repeat(100) + " HTTP/1.1\r\n\r\n";
-                String keyed =
-                        "POST /key HTTP/1.1\r\nConnection: close\r\nContent-Length: 6000\r\n\r\n" + "x".repeat(6000);
+                String keyless = "GET /" + "x".repeat(100) + " HTTP/1.1\r\nHost: a\r\n\r\n";
+                String keyed = "POST /key HTTP/1.1\r\nHost: a\r\nConnection: close\r\nContent-Length: 6000\r\n\r\n"
+                        + "x".repeat(6000);
                 socket.getOutputStream().write((keyless.repeat(10) + keyed).getBytes(ISO_8859_1));
                 assertThat(new String(socket.getInputStream().readAllBytes(), ISO_8859_1))
                         .contains("POST /key");
@@ -151,7 +151,7 @@ class StrangersTest {
             List<String> handled = new CopyOnWriteArrayList<>();
             HttpServer server = serveWithEndlessRests(rig, handled);
             try (Socket socket = Rig.connect(server.address().getPort())) {
-                String request = "GET /false HTTP/1.1\r\nAuthorization: " + "x".repeat(100) + "\r\n\r\n";
+                String request = "GET /false HTTP/1.1\r\nHost: a\r\nAuthorization: " + "x".repeat(100) + "\r\n\r\n";
                 socket.getOutputStream().write(request.repeat(10).getBytes(ISO_8859_1));
                 assertThat(socket.getInputStream().read()).isPositive();
                 awaitRest(rig, server);

@@ -185,8 +185,8 @@ class TlsTest {
         assertThat(text(call(Rig.url(server), trust()))).contains("speaks only TLS");
         assertThat(log).anyMatch(line -> line.contains("must begin with https://"));
         try (Socket socket = Rig.connect(server.address().getPort())) {
-            assertThat(exchange(socket, "GET / HTTP/1.1\r\nConnection: close\r\n\r\n"))
-                    .contains(" 426 ", "speaks only TLS");
+            assertThat(exchange(socket, "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"))
+                    .contains(" 426 ", "upgrade: TLS/1.3, HTTP/1.1", "connection: upgrade", "speaks only TLS");
         }
         assertThat(call(url(rig.serve(Rig::echo)), trust()).toString()).contains("it does not speak TLS");
     }
@@ -259,7 +259,7 @@ class TlsTest {
         List<InetSocketAddress> addresses = twoAddresses();
         node(1, addresses, identity("good"));
         try (Socket socket = Rig.connect(addresses.get(1).getPort())) {
-            exchange(socket, "GET / HTTP/1.1\r\nAuthorization: Bearer sesame\r\n\r\n");
+            exchange(socket, "GET / HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer sesame\r\n\r\n");
         }
         await().atMost(Rig.PATIENCE).until(() -> log.toString().contains("Closing the connection"));
         assertThat(log.toString()).doesNotContain("sesame", HexFormat.of().formatHex("sesame".getBytes(ISO_8859_1)));
@@ -284,7 +284,7 @@ class TlsTest {
         // On a busy machine the handshake itself may overrun these short seconds.
         await().atMost(Rig.PATIENCE).ignoreExceptions().untilAsserted(() -> {
             try (Socket socket = secure(server)) {
-                assertThat(exchange(socket, "POST / HTTP/1.1\r\nContent-Length: 9\r\n\r\nslow"))
+                assertThat(exchange(socket, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 9\r\n\r\nslow"))
                         .contains(" 408 ");
             }
         });
@@ -294,7 +294,7 @@ class TlsTest {
     void aLargeHeadIsRefusedOverTls12Too() throws IOException {
         try (SSLSocket socket = secure(serve("good"))) {
             socket.setEnabledProtocols(new String[] {"TLSv1.2"});
-            assertThat(exchange(socket, "GET / HTTP/1.1\r\nLarge: " + "x".repeat(20_000) + "\r\n\r\n"))
+            assertThat(exchange(socket, "GET / HTTP/1.1\r\nHost: a\r\nLarge: " + "x".repeat(20_000) + "\r\n\r\n"))
                     .contains(" 431 ");
         }
     }

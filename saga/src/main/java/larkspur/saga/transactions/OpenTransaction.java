@@ -292,6 +292,16 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
+    public void restartStopwatch(int number) {
+        afterWrites = with(afterWrites, () -> store.stopwatches().restart(number));
+    }
+
+    @Override
+    public long stopwatchMillis(int number) {
+        return store.stopwatches().millis(number);
+    }
+
+    @Override
     public RandomGenerator random() {
         return store.world().random();
     }

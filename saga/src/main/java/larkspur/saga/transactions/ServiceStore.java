@@ -54,6 +54,7 @@ public final class ServiceStore {
     private final Header header;
     private final Watchers watchers;
     private final RoomWait roomWait;
+    private final Stopwatches stopwatches;
     private final Failures failures;
     private long awakeMillis;
     private long stalledMillis = -1;
@@ -70,6 +71,7 @@ public final class ServiceStore {
         this.rows = new StoreRows(group.store(), number, group::requestSeal, group.scratch());
         this.header = new Header(world.loop(), rows, group.store().isColdStart(), group::requestSeal);
         this.failures = new Failures(world.loop(), id);
+        this.stopwatches = new Stopwatches(world.loop());
         this.watchers = new Watchers(world.ticker());
         this.roomWait = new RoomWait(world.loop(), group.store().isColdStart());
         this.awakeMillis = elapsedMillis();
@@ -153,6 +155,10 @@ public final class ServiceStore {
 
     public long elapsedMillis() {
         return header.elapsedMillis();
+    }
+
+    Stopwatches stopwatches() {
+        return stopwatches;
     }
 
     public Backpressure backpressure() {

@@ -26,6 +26,7 @@ import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.operator.ActionLog;
 import larkspur.intake.operator.BulkJobs;
 import larkspur.intake.operator.OrderActions;
+import larkspur.intake.orders.DatedKeys;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.Progress;
@@ -80,7 +81,7 @@ public final class Intake implements Answerer<Request, Reply> {
         this.backlogs = new Backlogs(backlogLimit, shards);
         this.loans = new Loans(backlogs);
         this.onShortage = onShortage;
-        this.storefront = new Storefront(backlogs, shortOfDisk, feed);
+        this.storefront = new Storefront(backlogs, shortOfDisk, feed, new DatedKeys(() -> this.keyWindow));
 
         this.jobs = new BulkJobs(backlogs);
         this.chores = new Chores(shards);

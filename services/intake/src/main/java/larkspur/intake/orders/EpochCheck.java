@@ -51,6 +51,9 @@ final class EpochCheck {
                 epoch.setSeeking(true);
             } else if (key.getValue().getDueElapsedMillis() > epoch.getBeganElapsedMillis()) {
                 KeyEpochs.carry(tx, key.getKey(), key.getValue());
+            } else {
+                epoch.setDroppingStamp(
+                        Math.max(epoch.getDroppingStamp(), key.getValue().getStamp()));
             }
         }
         if (keys.size() == ROWS_A_STEP) {

@@ -88,8 +88,17 @@ public final class KeyEpochs {
                     KeyEpoch.newBuilder()
                             .setNumber(epoch.getNumber() + 1)
                             .setBeganElapsedMillis(tx.elapsedMillis())
+                            .setDroppedStamp(Math.max(droppedStamp(tx), epoch.getDroppingStamp()))
                             .build());
         }
+    }
+
+    /** No order whose key has been dropped has a later stamp. Where an earlier release kept no record, any archived order's may be. */
+    static long droppedStamp(Transaction tx) {
+        KeyEpoch epoch = Tables.KEY_EPOCH.get(tx);
+        return epoch.hasDroppedStamp() || epoch.getNumber() == 0
+                ? epoch.getDroppedStamp()
+                : Tables.CATALOG.get(tx).getNewestStamp();
     }
 
     private static ByteString current(Transaction tx) {

@@ -15,7 +15,8 @@ import larkspur.rules.Transaction;
  * less is told the token and makes nothing, so only a sender that is still there can come back with it.
  *
  * <p>Keys share a fixed number of rows, and a row is raised only if a token was issued since. So a shard that is out of disk
- * writes each row once at most, however many orders it refuses.
+ * writes each row once at most, however many orders it refuses. For the same reason, only the leader's memory has the time of a
+ * row's last refusal.
  */
 final class RefusalFence {
     /** Enough that a key's row is seldom raised by another key between two tries. */
@@ -24,6 +25,7 @@ final class RefusalFence {
     private RefusalFence() {}
 
     static void raise(Transaction tx, ClientKeys.Key key) {
+        tx.restartStopwatch(numberOf(key));
         FenceBounds bounds = Tables.FENCE_BOUNDS.get(tx);
         long needed = bounds.getIssued() + 1;
         if (neededBy(tx, key) < needed) {
@@ -45,12 +47,21 @@ final class RefusalFence {
         return OptionalLong.of(bounds.getNeeded());
     }
 
+    /** The key has not been refused for at least this long. */
+    static long unrefusedMillis(Transaction tx, ClientKeys.Key key) {
+        return tx.stopwatchMillis(numberOf(key));
+    }
+
     private static long neededBy(Transaction tx, ClientKeys.Key key) {
         return Tables.FENCES.getOrEmpty(tx, rowOf(key)).getValue();
     }
 
     private static ByteString rowOf(ClientKeys.Key key) {
+        return Bytes.of(numberOf(key));
+    }
+
+    private static int numberOf(ClientKeys.Key key) {
         int digest = ClientKeys.digestOf(key.row()).asReadOnlyByteBuffer().getInt();
-        return Bytes.of(Math.floorMod(digest, ROWS));
+        return Math.floorMod(digest, ROWS);
     }
 }

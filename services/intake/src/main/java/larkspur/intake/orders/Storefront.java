@@ -45,8 +45,10 @@ public final class Storefront {
     private final Backlogs backlogs;
     private final IntPredicate shortOfDisk;
     private final IntFunction<FeedMode> feed;
+    private final DatedKeys datedKeys;
 
-    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, IntFunction<FeedMode> feed) {
+    public Storefront(Backlogs backlogs, IntPredicate shortOfDisk, IntFunction<FeedMode> feed, DatedKeys datedKeys) {
+        this.datedKeys = datedKeys;
         this.backlogs = backlogs;
         this.shortOfDisk = shortOfDisk;
         this.feed = feed;
@@ -65,6 +67,12 @@ public final class Storefront {
                     .map(order -> vetted(repeat(request, order.show()), List.of(order)))
                     .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
         }
+        if (request.getRepeatOnly()) {
+            return refuse(Refusal.NOT_A_REPEAT);
+        }
+        if (datedKeys.mayBeForgotten(tx, request.getIdempotencyKey())) {
+            return refuse(Refusal.KEY_EXPIRED);
+        }
         if (isRestoredAlone(tx)) {
             return refuse(Refusal.RESTORED_ALONE);
         }
@@ -77,7 +85,9 @@ public final class Storefront {
                 ? RefusalFence.challenge(tx, key, request.getFencingToken())
                 : OptionalLong.empty();
         if (newer.isPresent()) {
-            return refuse(Refusal.STALE_TOKEN).setFencingToken(newer.getAsLong());
+            return refuse(Refusal.STALE_TOKEN)
+                    .setFencingToken(newer.getAsLong())
+                    .setUnrefusedMillis(RefusalFence.unrefusedMillis(tx, key));
         }
         boolean fed = turnFeed(tx);
         long stamp = Stamps.next(Backlogs.lastStamp(tx), tx.wallMillis(), tx.random());

@@ -1,0 +1,40 @@
+package larkspur.intake.orders;
+
+import java.time.Duration;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import larkspur.rules.Transaction;
+
+/** Idempotency keys that hold the time of their making, as a UUIDv7 does. That time tells a forgotten key from a new one. */
+public final class DatedKeys {
+    private static final Pattern UUID_V7 =
+            Pattern.compile("\\p{XDigit}{8}-\\p{XDigit}{4}-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}");
+    /** How far the clock that dated a key may have been ahead of the leader's that accepted it. */
+    private static final Duration CLOCK_LEAD = Duration.ofHours(1);
+
+    private final Supplier<Duration> keyWindow;
+
+    public DatedKeys(Supplier<Duration> keyWindow) {
+        this.keyWindow = keyWindow;
+    }
+
+    /**
+     * Whether a key that the shard doesn't know is no younger than one that it has dropped. It must also be older than the window,
+     * or stamps from a clock that was once far ahead would make every new key look forgotten.
+     */
+    boolean mayBeForgotten(Transaction tx, String key) {
+        long droppedStamp = KeyEpochs.droppedStamp(tx);
+        if (droppedStamp == 0) {
+            return false;
+        }
+        long newestMillis = Math.min(
+                Stamps.millis(droppedStamp) + CLOCK_LEAD.toMillis(),
+                tx.wallMillis() - keyWindow.get().toMillis());
+        return UUID_V7.matcher(key).matches() && millisOf(key) <= newestMillis;
+    }
+
+    /** The first twelve hexadecimal digits, which a hyphen divides after the eighth. */
+    private static long millisOf(String uuid) {
+        return Long.parseLong(uuid, 0, 8, 16) << 16 | Long.parseLong(uuid, 9, 13, 16);
+    }
+}
