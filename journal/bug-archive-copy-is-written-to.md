@@ -11,7 +11,21 @@ and so did 15 of 48 older ones, whose merged index had gone the same way.
 
 **Two nodes that shared one copy** were each other's witness, as a model tester of this fix saw by reading. On real processes 86 of 135 orders then read 503. A node that has the label and lacks the index now says so, and the batch then does not count. One that says nothing for 5 s is passed over. At first that
 went for one that had just reported a file missing too, and a tester lost orders by taking its archive away for 12 s. Such a report now stands until that node finds a file or leaves the shard, or the writer restarts.
-A copy that all answering nodes of a shard share is still taken for the archive: nothing tells it from one that has been moved. `norOneThatTwoNodesShare` shows the two cases that are fixed, and `norOneThatAllNodesShare` is expected to fail.
+`norOneThatTwoNodesShare` shows both cases.
+
+**All nodes that shared one copy** still took it for the archive in 0.3.0, and we had written that nothing tells a copy from an archive that has been moved. That was the wrong question. A move is something that an operator
+knows of and can announce, so it is enough to tell one place from another. Shard 0 now keeps the archive's *home* beside its id, and a node writes only there. The options for a folder's identity were these:
+
+| Identity | Why not, or why |
+|---|---|
+| Device and inode | Each machine numbers a network mount's device for itself, and anew at each mount |
+| The label's change time, which no copy can keep | A recursive `chown`, as Kubernetes makes at each mount of a volume, would stop archiving |
+| A marker inside the archive that names its own inode, with nothing in the cluster | The original still vouches for itself after a move, and the original under a mount point was the very case that had been seen |
+| **The label's inode, kept by the cluster** | It is the same on every NFS client. A copy has the same number only by chance, and a mounted bucket may have no stable one |
+
+The announcement is an empty file in the new place, and not a command. Whoever moves the archive can write there, the log gives the name, and no route or key is needed. The name has the place's identity and the number of the move,
+so it announces neither a copy of that place nor a later return to it. A clone of the whole disk keeps its inodes, and nothing inside it can differ from the original, so only the witnesses catch that.
+`aCopyOfTheArchiveThatAllNodesShareIsNotWrittenTo` was expected to fail until then. Its set-up now gives the copied files other identities, and the older tests stand for clones.
 
 **Test.** `ArchiveTest.norDoesACopyOfTheArchiveThatHasItsLabel`.
 

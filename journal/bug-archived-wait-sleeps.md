@@ -13,6 +13,7 @@ Reads with `after_version` and `wait=60s` on all three nodes answered only after
 An independent model tester then saw 73,000 and 80,000 of 90,000 waits end early with 503, where none had before, and a node's CPU rise from 22% to over 120%. That is plain use, and the first bug needs two refused undos, so the fix was undone.
 To wait at the shard, the request would have had to say what the archive holds, which is a change of protocol.
 
-**Tests.** `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` is expected to fail. `aWaitOnAnArchivedOrderThatStaysAsItIsLastsItsTime` passes.
+**Fix.** That change of protocol is one field. The node that has read the archived copy asks the shard again, and names the edition of the archive that it read. If that is still the shard's edition, the shard waits on the order as on any other, since an
+archived order can change only by coming back. Otherwise it answers at once and the node reads the archive again. Nothing polls, and the archive's own list of waits is gone. A wait that runs out gives the copy that was read, without another read of the archive.
 
-**Still open.** A better try would share one look among the waits on an order, and go on waiting if a read of the archive is refused.
+**Tests.** `ArchiveTest.aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt` was expected to fail until then. `aWaitOnAnArchivedOrderThatStaysAsItIsLastsItsTime` guards against the first try's fault.

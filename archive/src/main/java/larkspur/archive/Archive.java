@@ -40,7 +40,6 @@ public final class Archive {
      */
     public record Status(boolean usable, long archived, long failedWrites, long failedReads) {}
 
-    private final Waits waits;
     private final MemoryBudget budget;
     private final ReadRate rate;
     private final Errands reads;
@@ -57,7 +56,6 @@ public final class Archive {
             Optional<Setup> given) {
         this.budget = budget;
         this.rate = new ReadRate(loop);
-        this.waits = new Waits(loop, budget);
         reads = new Errands(loop, given.map(Setup::readers).orElse(loop::execute), "Archived orders can't be read");
         if (given.isEmpty()) {
             network.listen(Network.Topic.ARCHIVE, (_, _) -> {});
@@ -97,12 +95,8 @@ public final class Archive {
         return status.get();
     }
 
-    /**
-     * Passes on a reply that has a look-up, with what it needs from the archive.
-     *
-     * @param waitUntilNanos until when a read may wait for a change
-     */
-    public void complete(int shard, Request request, long waitUntilNanos, Reply reply, Consumer<Reply> then) {
+    /** Passes on a reply that has a look-up, with what it needs from the archive. */
+    public void complete(int shard, Request request, Reply reply, Consumer<Reply> then) {
         Optional<Reply> withoutIt = Recalled.beginning(request, reply, List.of());
         if (reader == null) {
             reads.complain("the cluster has an archive, and this node was started without --archive");
@@ -130,26 +124,10 @@ public final class Archive {
                 then.accept(UNAVAILABLE);
                 return;
             }
-            Reply answer = found.whole()
+            then.accept(found.whole()
                     ? Recalled.complete(request, reply, copies)
-                    : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE);
-            if (answer.hasOrder()
-                    && answer.getOrder().getVersion() <= request.getRead().getAfterVersion()) {
-                waits.hold(
-                        customer,
-                        answer.getSerializedSize(),
-                        waitUntilNanos,
-                        () -> then.accept(answer),
-                        () -> then.accept(UNAVAILABLE));
-            } else {
-                then.accept(answer);
-            }
+                    : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE));
         });
-    }
-
-    /** Answers the reads that wait for an archived order to change, and lets no more wait. */
-    public void stopWaiting() {
-        waits.end();
     }
 
     /** On a writer's thread, since a folder that hangs must not keep the node from starting. */

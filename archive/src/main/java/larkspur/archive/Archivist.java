@@ -16,6 +16,7 @@ import larkspur.intake.v1.Copies;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.Gather;
 import larkspur.intake.v1.Gathered;
+import larkspur.intake.v1.Label;
 import larkspur.intake.v1.Shelve;
 import larkspur.intake.v1.Slice;
 import larkspur.platform.Loop;
@@ -73,7 +74,7 @@ final class Archivist {
     }
 
     private void takeTurn() {
-        Optional<String> archive = labels.usable();
+        Optional<Label> archive = labels.usable();
         for (int tried = 0; archive.isPresent() && tried < intakes.shards(); tried++) {
             lastShard = (lastShard + 1) % intakes.shards();
             if (intakes.leads(lastShard)) {
@@ -112,6 +113,7 @@ final class Archivist {
     }
 
     private final class Batch {
+        private final Label label;
         private final String archive;
         private final Sweep sweep;
         private final List<Copy> copies = new ArrayList<>();
@@ -120,8 +122,9 @@ final class Archivist {
         /** Its edition is from before any copy was read, so if it still stands, no newer copy has been shelved. */
         private Gathered first = Gathered.getDefaultInstance();
 
-        Batch(String archive, Sweep sweep) {
-            this.archive = archive;
+        Batch(Label label, Sweep sweep) {
+            this.label = label;
+            this.archive = label.getId();
             this.sweep = sweep;
             if (sweep.next.isEmpty()) {
                 sweep.beganNanos = loop.nanoTime();
@@ -162,9 +165,9 @@ final class Archivist {
             errands.run(
                     () -> {
                         // On both sides, since the folder may be unmounted or mounted at any moment.
-                        Labels.require(setup.vault(), archive);
+                        Labels.requireHome(setup.vault(), label);
                         List<Slice> slices = packer.add(first.getSlice(), copies);
-                        Labels.require(setup.vault(), archive);
+                        Labels.requireHome(setup.vault(), label);
                         Shelve.Builder shelve = Shelve.newBuilder()
                                 .setArchive(archive)
                                 .setEdition(first.getEdition())

@@ -46,6 +46,12 @@ public record FolderVault(Path root) implements Vault {
         }
     }
 
+    /** The file's inode. Its device is left out, since each machine numbers a network mount for itself. */
+    @Override
+    public String identityOf(String name) throws IOException {
+        return Long.toUnsignedString((Long) Files.getAttribute(root.resolve(name), "unix:ino"));
+    }
+
     @Override
     public List<String> folders() throws IOException {
         try (Stream<Path> entries = Files.list(root)) {

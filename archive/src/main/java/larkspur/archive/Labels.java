@@ -17,9 +17,16 @@ import larkspur.platform.Loop;
 /**
  * Makes sure that this node's vault is the cluster's archive. One node writes a label with a random id, and no order is archived
  * until a second node has found it. From then on a vault without that label, such as an empty mount point, is not written to.
+ *
+ * <p>A copy of the archive has the label too, so the cluster also records the archive's <i>home</i>, which is the identity of the
+ * label's file. Another place becomes the home only when an operator puts a file there whose name announces the move.
  */
 final class Labels {
     private static final Duration PERIOD = Duration.ofSeconds(2);
+
+    /** Every node asks the same shard, so one that finds nothing amiss asks seldom whether the archive has moved. */
+    private static final Duration LABEL_LIFETIME = Duration.ofSeconds(30);
+
     private static final int KEEPER = 0;
 
     private final Loop loop;
@@ -28,6 +35,7 @@ final class Labels {
     private final Vault vault;
     private final Errands errands;
     private Label label = Label.getDefaultInstance();
+    private long askedNanos;
     private boolean found;
 
     Labels(Loop loop, RandomGenerator random, Intakes intakes, Vault vault, Errands errands) {
@@ -39,20 +47,17 @@ final class Labels {
         loop.execute(this::look);
     }
 
-    /** The archive's id, if orders may go there now. */
-    Optional<String> usable() {
-        return found && label.getSettled() ? Optional.of(label.getId()) : Optional.empty();
+    /** The archive's label, if orders may go there now. */
+    Optional<Label> usable() {
+        return found && label.getHomes() > 0 ? Optional.of(label) : Optional.empty();
     }
 
-    /** Blocks, and throws unless the vault has the label. */
-    static String require(Vault vault, String id) throws IOException {
-        if (!has(vault, id)) {
-            throw new IOException(
-                    ("%s has no %s. It is not mounted, is another cluster's archive, or is not the place that"
-                                    + " the other nodes use")
-                            .formatted(vault, pathOf(id)));
+    /** Blocks, and throws unless the vault has the label and is its home. */
+    static void requireHome(Vault vault, Label label) throws IOException {
+        String home = vault.identityOf(pathOf(require(vault, label.getId())));
+        if (!home.equals(label.getHome())) {
+            throw copyInPlaceOf(vault, label, home);
         }
-        return id;
     }
 
     /** A folder with an id for its name counts even if its label has been lost. */
@@ -64,13 +69,14 @@ final class Labels {
     }
 
     private void look() {
-        if (label.getSettled()) {
+        if (usable().isPresent() && loop.nanoTime() - askedNanos < LABEL_LIFETIME.toNanos()) {
             check();
             return;
         }
+        askedNanos = loop.nanoTime();
         intakes.ask(KEEPER, Chore.newBuilder().setReadLabel(true), reply -> {
             reply.ifPresent(known -> label = known.getChore().getLabel());
-            if (reply.isPresent() && (intakes.leads(KEEPER) || !label.getId().isEmpty())) {
+            if (label.getSettled() || (reply.isPresent() && (intakes.leads(KEEPER) || !label.getId().isEmpty()))) {
                 check();
             } else {
                 loop.schedule(PERIOD, this::look);
@@ -79,26 +85,74 @@ final class Labels {
     }
 
     private void check() {
-        String id = label.getId();
+        Label known = label;
         String fresh = HexFormat.of().toHexDigits(random.nextLong());
         // Until it is settled, the label may be one that a node with a mistaken --archive wrote.
-        boolean mayWrite = !label.getSettled() && intakes.leads(KEEPER);
-        errands.run(() -> mayWrite && !has(vault, id) ? write(fresh) : require(vault, id), seen -> {
-            found = seen.isPresent();
-            if (seen.isEmpty() || label.getSettled()) {
+        boolean mayWrite = intakes.leads(KEEPER);
+        Label.Builder sighting = Label.newBuilder().setSeenBy(intakes.self()).setSettled(intakes.isAlone());
+        errands.run(
+                () -> known.getSettled()
+                        ? withHome(known)
+                        : sighting.setId(mayWrite && !has(vault, known.getId()) ? write(fresh) : require(vault, known.getId()))
+                                .build(),
+                seen -> {
+                    found = known.getSettled() && seen.filter(known::equals).isPresent();
+                    if (seen.isEmpty() || found) {
+                        loop.schedule(PERIOD, this::look);
+                    } else {
+                        report(seen.get());
+                    }
+                });
+    }
+
+    private void report(Label seen) {
+        intakes.ask(KEEPER, Chore.newBuilder().setSight(seen), reply -> {
+            Label before = label;
+            reply.ifPresent(known -> label = known.getChore().getLabel());
+            if (label.getSettled() && !label.equals(before)) {
+                check();
+            } else {
                 loop.schedule(PERIOD, this::look);
-                return;
             }
-            Label.Builder sighting = Label.newBuilder()
-                    .setId(seen.get())
-                    .setSeenBy(intakes.self())
-                    .setSettled(intakes.isAlone());
-            intakes.ask(KEEPER, Chore.newBuilder().setSight(sighting), reply -> {
-                reply.ifPresent(known -> label = known.getChore().getLabel());
-                found = label.getId().equals(seen.get());
-                loop.schedule(PERIOD, this::look);
-            });
         });
+    }
+
+    /** Blocks, and returns the label with this vault as its home. Throws if it has another, and no move is announced. */
+    private Label withHome(Label known) throws IOException {
+        String home = vault.identityOf(pathOf(require(vault, known.getId())));
+        if (home.equals(known.getHome())) {
+            return known;
+        }
+        if (known.getHomes() > 0) {
+            try {
+                var _ = vault.read(announcementOf(known, home), 0, 1);
+            } catch (NoSuchFileException _) {
+                throw copyInPlaceOf(vault, known, home);
+            }
+        }
+        return known.toBuilder().setHome(home).setHomes(known.getHomes() + 1).build();
+    }
+
+    private static IOException copyInPlaceOf(Vault vault, Label known, String home) {
+        return new IOException(
+                ("%s is a copy of the archive. Mount the archive there. If you have moved it there, and every node sees"
+                                + " it with all its files, create the empty file %s in it")
+                        .formatted(vault, announcementOf(known, home)));
+    }
+
+    /** It names the place, so that it announces no copy of that place, and the move, so that it announces no later return. */
+    private static String announcementOf(Label known, String home) {
+        return "%s/move-%s-to-%s".formatted(known.getId(), known.getHomes(), home);
+    }
+
+    private static String require(Vault vault, String id) throws IOException {
+        if (!has(vault, id)) {
+            throw new IOException(
+                    ("%s has no %s. It is not mounted, is another cluster's archive, or is not the place that"
+                                    + " the other nodes use")
+                            .formatted(vault, pathOf(id)));
+        }
+        return id;
     }
 
     private String write(String id) throws IOException {

@@ -1,5 +1,7 @@
 package larkspur.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -42,6 +44,9 @@ public final class S3Vault implements Vault {
         client = S3Client.builder()
                 .endpointOverride(endpoint)
                 .forcePathStyle(true)
+                // The environment could turn these on, and the client refuses them beside an endpoint.
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
                 .region(Region.of(region))
                 .credentialsProvider(StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKey, secretKey)))
                 .defaultsMode(DefaultsMode.STANDARD)
@@ -87,6 +92,12 @@ public final class S3Vault implements Vault {
             }
             throw failure("reading " + this + name, e);
         }
+    }
+
+    /** The endpoint is left out, since nodes may reach one store at different addresses. */
+    @Override
+    public String identityOf(String name) {
+        return Md5Utils.md5AsBase64((bucket + '/' + prefix + name).getBytes(UTF_8)).replaceAll("\\W", "");
     }
 
     @Override

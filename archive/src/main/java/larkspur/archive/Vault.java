@@ -16,6 +16,9 @@ public interface Vault {
      */
     byte[] read(String name, int offset, int length) throws IOException;
 
+    /** Letters and digits that are the same on every node, and differ for a copy of this file, which exists. */
+    String identityOf(String name) throws IOException;
+
     /** The first parts of the files' names, each once. It throws if the place itself is missing. */
     List<String> folders() throws IOException;
 }

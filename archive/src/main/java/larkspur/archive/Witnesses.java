@@ -11,13 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import larkspur.archive.v1.Sighting;
+import larkspur.intake.v1.Label;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
 import larkspur.platform.Network.Topic;
 
 /**
- * Has a second node find what this one has written. A copy of the archive has its label too, as under a mount point that hides the
- * original, and orders that went there would be on one machine alone. Two nodes may share such a copy, so no other may find the file missing.
+ * Has a second node find what this one has written. A clone of the archive's disk, as in a machine's image, passes for its
+ * home, and orders that went there would be on one machine alone. Two nodes may share such a clone, so no other may find the file missing.
  */
 final class Witnesses {
     private static final Duration PERIOD = Duration.ofMillis(500);
@@ -133,7 +134,7 @@ final class Witnesses {
         }
     }
 
-    private void lookFor(int asker, String archive, Sighting question) {
+    private void lookFor(int asker, Label archive, Sighting question) {
         errands.run(() -> has(archive, question), seen -> {
             askers.remove(asker);
             if (!seen.orElse(true)) {
@@ -148,12 +149,12 @@ final class Witnesses {
     }
 
     /** Throws if the vault has lost its label too, as an empty mount point, since that says nothing about the writer's. */
-    private boolean has(String archive, Sighting question) throws IOException {
-        String path = Shelf.indexes(vault, archive, question.getShard()).pathOf(question.getIndex());
+    private boolean has(Label archive, Sighting question) throws IOException {
+        String path = Shelf.indexes(vault, archive.getId(), question.getShard()).pathOf(question.getIndex());
         try {
             return vault.read(path, 0, 1).length > 0;
         } catch (NoSuchFileException _) {
-            Labels.require(vault, archive);
+            Labels.requireHome(vault, archive);
             return false;
         }
     }

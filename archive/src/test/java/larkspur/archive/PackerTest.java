@@ -194,6 +194,11 @@ class PackerTest {
         }
 
         @Override
+        public String identityOf(String name) {
+            return "memory";
+        }
+
+        @Override
         public List<String> folders() {
             return files.keySet().stream()
                     .map(name -> name.substring(0, name.indexOf('/')))

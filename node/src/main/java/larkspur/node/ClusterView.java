@@ -51,26 +51,7 @@ record ClusterView(
 
     @Override
     public void ask(int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
-        long waitUntilNanos = wait.isZero() ? 0 : loop.nanoTime() + wait.toNanos();
-        intake.ask(
-                shard,
-                request,
-                wait,
-                abandoned,
-                reply -> {
-                    if (reply.hasLookup()) {
-                        long untilNanos = wait.isZero() ? loop.nanoTime() : waitUntilNanos;
-                        archive.complete(
-                                shard, request, untilNanos, reply, whole -> callback.accept(new Answered(whole)));
-                    } else {
-                        callback.accept(new Answered(reply));
-                    }
-                },
-                failure -> callback.accept(
-                        switch (failure) {
-                            case OVERLOADED -> Undecided.OVERLOADED;
-                            case UNAVAILABLE -> Undecided.UNAVAILABLE;
-                        }));
+        new IntakeRequest(this, shard, request, wait, abandoned, callback).send();
     }
 
     @Override

@@ -59,7 +59,6 @@ public record Node(
     public void leave(Runnable done) {
         stores.handOver(() -> {
             requests.stopWaiting();
-            archive.stopWaiting();
             done.run();
         });
     }

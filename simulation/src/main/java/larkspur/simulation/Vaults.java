@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -37,6 +38,7 @@ final class Vaults {
     private final SortedMap<String, byte[]> shared = new TreeMap<>();
     private final Map<Integer, Map<String, byte[]>> mountPoints = new HashMap<>();
     private final Map<Integer, Trouble> troubles = new HashMap<>();
+    private Map<String, byte[]> copiedFiles = Map.of();
     private Optional<Duration> age;
     private boolean stalls = true;
 
@@ -68,7 +70,7 @@ final class Vaults {
         troubles.put(node, trouble);
     }
 
-    /** As {@link Trouble#UNMOUNTED}, but under the mount point lies the archive as it is now. */
+    /** As {@link Trouble#UNMOUNTED}, but under the mount point lies a clone of the archive's disk as it is now. */
     void showCopy(int node) {
         showOneCopy(List.of(node));
     }
@@ -79,6 +81,13 @@ final class Vaults {
             mountPoints.put(node, copy);
             begin(node, Trouble.UNMOUNTED);
         }
+    }
+
+    /** The same with a copy of its files, which have other identities. */
+    Map<String, byte[]> showCopiedFiles(List<Integer> nodes) {
+        showOneCopy(nodes);
+        copiedFiles = Objects.requireNonNull(mountPoints.get(nodes.getFirst()));
+        return copiedFiles;
     }
 
     void end(int node) {
@@ -119,6 +128,12 @@ final class Vaults {
                 throw new AssertionError(name + " was written twice");
             }
             story.count("archive files written", 1);
+        }
+
+        @Override
+        @SuppressWarnings("ReferenceEquality") // A copy's files are equal to the original's.
+        public String identityOf(String name) throws IOException {
+            return folder() == copiedFiles ? "copy" : "original";
         }
 
         @Override

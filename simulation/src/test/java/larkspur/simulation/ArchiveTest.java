@@ -247,7 +247,6 @@ class ArchiveTest {
 
     /** A settled order never changes. One whose void was refused and dismissed is archived without being settled. */
     @Test
-    @ExpectedToFail(value = "the node holds the archive's answer", withExceptions = AssertionError.class)
     void aWaitOnAnArchivedOrderEndsWhenLateNewsChangesIt() {
         Run run = Run.of(1, Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 12_000), Plant.NONE, world -> {
             Shop shop = new Shop(world);
@@ -364,16 +363,42 @@ class ArchiveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing tells it from an archive that was moved", withExceptions = AssertionError.class)
-    void norOneThatAllNodesShare() {
+    void aCopyOfTheArchiveThatAllNodesShareIsNotWrittenTo() {
         withArchivedOrder((shop, _) -> {
-            shop.world.vaults.showOneCopy(shop.world.plan.founders());
+            shop.world.vaults.showCopiedFiles(shop.world.plan.founders());
             Exchange placed = placeOrders(shop, 1).getFirst();
             shop.idle(90);
 
             shop.world.plan.founders().forEach(shop.world.vaults::end);
             assertThat(answer(shop, Clients.reading(placed.getOrders(0))).getHttpStatus())
                     .isEqualTo(200);
+        });
+    }
+
+    @Test
+    void anAnnouncedMoveMakesTheCopyTheArchiveAndTheOriginalACopy() {
+        withArchivedOrder((shop, _) -> {
+            Map<String, byte[]> moved = shop.world.vaults.showCopiedFiles(shop.world.plan.founders());
+            placeOrders(shop, 3);
+            shop.idle(30);
+            assertThat(ordersOnNodes(shop)).isEqualTo(3);
+
+            String id = shop.world.vaults.files().firstKey().split("/", -1)[0];
+            moved.put(id + "/move-1-to-copy", new byte[0]);
+            awaitOrdersOnNodes(shop, 0);
+            assertThat(list(shop, 100)).hasSize(4);
+
+            shop.world.plan.founders().forEach(shop.world.vaults::end);
+            Map<String, byte[]> original = Map.copyOf(shop.world.vaults.files());
+            placeOrders(shop, 2);
+            shop.idle(90);
+            assertThat(ordersOnNodes(shop)).isEqualTo(2);
+            assertThat(shop.world.vaults.files()).containsOnlyKeys(original.keySet());
+
+            shop.world.vaults.files().putAll(moved);
+            shop.world.vaults.files().put(id + "/move-2-to-original", new byte[0]);
+            awaitOrdersOnNodes(shop, 0);
+            assertThat(list(shop, 100)).hasSize(6);
         });
     }
 
@@ -454,6 +479,11 @@ class ArchiveTest {
         public void put(String name, byte[] bytes) throws IOException {
             vault.put(name, bytes);
             written = bytes;
+        }
+
+        @Override
+        public String identityOf(String name) throws IOException {
+            return vault.identityOf(name);
         }
 
         @Override

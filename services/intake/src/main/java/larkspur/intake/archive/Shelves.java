@@ -62,17 +62,23 @@ final class Shelves {
         return Tables.CATALOG.get(tx).getLabel();
     }
 
-    /** A node has found this label in its archive. Until a second has, it may be a folder that no other node can see. */
+    /**
+     * A node has found this label in its archive. Until a second has, it may be a folder that no other node can see. Once it is
+     * settled, only its home changes, and only from the one that the node knew.
+     */
     static Label sight(Transaction tx, Label seen) {
         Label known = label(tx);
+        boolean sameArchive = known.getId().equals(seen.getId());
         if (!known.getSettled() && !known.equals(seen)) {
-            boolean second = known.getId().equals(seen.getId()) && known.getSeenBy() != seen.getSeenBy();
-            Tables.CATALOG.set(
-                    tx,
-                    Tables.CATALOG.get(tx).toBuilder()
-                            .setLabel(seen.toBuilder().setSettled(seen.getSettled() || second))
-                            .build());
+            boolean second = sameArchive && known.getSeenBy() != seen.getSeenBy();
+            setLabel(tx, seen.toBuilder().setSettled(seen.getSettled() || second));
+        } else if (sameArchive && seen.getHomes() == known.getHomes() + 1) {
+            setLabel(tx, known.toBuilder().setHome(seen.getHome()).setHomes(seen.getHomes()));
         }
         return label(tx);
+    }
+
+    private static void setLabel(Transaction tx, Label.Builder label) {
+        Tables.CATALOG.set(tx, Tables.CATALOG.get(tx).toBuilder().setLabel(label).build());
     }
 }

@@ -10,6 +10,7 @@ import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Catalog;
 import larkspur.intake.v1.Lookup;
+import larkspur.intake.v1.ReadOrder;
 import larkspur.intake.v1.Slice;
 import larkspur.rules.Bytes;
 import larkspur.rules.Transaction;
@@ -32,6 +33,15 @@ public final class ArchiveLookups {
         return reach(tx, order.stamp())
                 ? Optional.of(lookup(tx, order.key(), Bytes.next(order.key()), 1))
                 : Optional.empty();
+    }
+
+    /** An archived order changes only by coming back, so a reader who has its latest copy can wait for that. */
+    static void awaitReturn(Transaction tx, ReadOrder request) {
+        long edition = request.getArchiveEdition();
+        if (edition > 0 && edition == Tables.CATALOG.get(tx).getEdition()) {
+            OrderRef.parse(request.getOrder().getCustomer(), request.getOrder().getId())
+                    .ifPresent(order -> tx.awaitChange(tx.subject(order.key())));
+        }
     }
 
     public static Optional<Lookup> sliceWith(Transaction tx, ByteString key) {

@@ -130,6 +130,7 @@ public final class Storefront {
     public static Reply.Builder read(Transaction tx, ReadOrder request) {
         Optional<StoredOrder> order = StoredOrder.find(tx, request.getOrder());
         if (order.isEmpty()) {
+            ArchiveLookups.awaitReturn(tx, request);
             return notHere(tx, request.getOrder());
         }
         Order view = order.get()
