@@ -6,6 +6,11 @@
 
 **Cause.** A repair removes the silent voter first. The node that returns deletes its copy, and readiness looks only at a node's own replicas.
 
-**Still open.** No fix has been tried, for want of time. The map shows the repair, but a node that read unready for it would also hold up whatever else waits for `/readyz`, for as long as a repair has no room. The manual now has the operator look at `status` too.
+**Fix.** A node is not ready while the map shows a repair of a group that it is in. The map forgets which node a group has dropped, so a node that has not yet been ready since its start waits for every repair.
+The other choice was to have every node mind every repair. In a fleet of a thousand some repair is often running, and all nodes would then read unready together.
 
-**Test.** `ClusterTest.isNotReadyWhileARepairHasLeftAGroupWithTwoVoters` is expected to fail.
+A group with nowhere to rebuild is degraded and not in repair, so it holds nothing up. The console had called six such groups "being rebuilt", because a change of the preferred leader counted as a move.
+
+**Cost.** The last step of an ordinary move also has two voters, so its nodes read unready for a moment, which is true.
+
+**Test.** `ClusterTest.isNotReadyWhileARepairHasLeftAGroupWithTwoVoters` was expected to fail in 0.3.0.

@@ -13,6 +13,7 @@ final class ClusterEndpoints {
     private final Loop loop;
     private final Cluster cluster;
     private final Shards shards;
+    private boolean hasBeenReady;
 
     ClusterEndpoints(Loop loop, Cluster cluster, Shards shards) {
         this.loop = loop;
@@ -50,7 +51,7 @@ final class ClusterEndpoints {
         return IntStream.range(0, count).boxed().toList();
     }
 
-    private static void answerReadiness(Call call, Optional<NodeReport> report) {
+    private void answerReadiness(Call call, Optional<NodeReport> report) {
         if (report.isEmpty()) {
             call.fail(Problem.unavailable("The node can't report on its replicas."));
             return;
@@ -70,6 +71,7 @@ final class ClusterEndpoints {
                 .filter(replica -> !replica.hasLeader() && !replica.getLedLately())
                 .map(ClusterEndpoints::nameOf)
                 .toList();
+        List<String> repairs = repairsThatMatter();
         if (!report.get().getDoubt().isEmpty()
                 && (behind.isEmpty() || report.get().getRebuilding())) {
             call.fail(Problem.unavailable(report.get().getDoubt()));
@@ -77,9 +79,24 @@ final class ClusterEndpoints {
             call.fail(Problem.unavailable("These replicas have not caught up: " + String.join(", ", behind) + "."));
         } else if (!leaderless.isEmpty()) {
             call.fail(Problem.unavailable("These replicas have no leader: " + String.join(", ", leaderless) + "."));
+        } else if (!repairs.isEmpty()) {
+            call.fail(Problem.unavailable(
+                    "These groups lack a copy until their repair ends: " + String.join(", ", repairs) + "."));
         } else {
+            hasBeenReady = true;
             call.ok(json -> json.writeStringProperty("status", "ready"));
         }
+    }
+
+    /** A node that has just started may have been dropped from any group while it was away, and the map doesn't say from which. */
+    private List<String> repairsThatMatter() {
+        return new MapView(cluster.topology())
+                .repairs()
+                .filter(group -> !hasBeenReady
+                        || group.voters().contains(cluster.self())
+                        || group.target().contains(cluster.self()))
+                .map(group -> group.service() + " of shard " + group.shard())
+                .toList();
     }
 
     private static String nameOf(NodeReport.Replica replica) {

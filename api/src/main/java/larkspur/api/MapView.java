@@ -59,6 +59,11 @@ final class MapView {
         json.writeNumberProperty("holds", holds[node.id()]).writeNumberProperty("target", target[node.id()]);
     }
 
+    /** The groups that lack a copy and are getting one. Each would close if one more of its voters stopped. */
+    Stream<Topology.Group> repairs() {
+        return map.groups().stream().filter(group -> condition(group) == Condition.REPAIRING);
+    }
+
     void writeMoves(JsonGenerator json) {
         List<Topology.Group> unsettled = map.groups().stream()
                 .filter(group -> condition(group) != Condition.SETTLED)
@@ -91,7 +96,14 @@ final class MapView {
         if (!shortened && copiesAmong(group.voters()) >= group.target().size()) {
             return group.moving() ? Condition.MOVING : Condition.SETTLED;
         }
-        return group.moving() ? Condition.REPAIRING : Condition.DEGRADED;
+        // A group also moves when only its preferred leader changes.
+        return group.moving() && hasSpareNodeFor(group) ? Condition.REPAIRING : Condition.DEGRADED;
+    }
+
+    private boolean hasSpareNodeFor(Topology.Group group) {
+        return map.nodes().stream()
+                .filter(node -> node.state() == Topology.State.ACTIVE || node.state() == Topology.State.DRAINING)
+                .anyMatch(node -> !group.voters().contains(node.id()));
     }
 
     private long copiesAmong(List<Integer> nodes) {

@@ -12,7 +12,6 @@ import larkspur.intake.v1.Reply;
 import larkspur.platform.Buckets;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 class ClusterTest {
@@ -105,13 +104,32 @@ class ClusterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks only at the node's own replicas", withExceptions = AssertionError.class)
     void isNotReadyWhileARepairHasLeftAGroupWithTwoVoters() {
         rig.cluster.reports.put(0, READY);
         rig.cluster.states.add(Topology.State.ACTIVE);
         rig.cluster.groups.add(new Topology.Group("stock", 0, List.of(1, 2, 3), List.of(1, 2), List.of(3), true));
 
         assertThat(rig.get("/readyz").status()).isEqualTo(503);
+    }
+
+    @Test
+    void aNodeThatHasBeenReadyMindsOnlyTheRepairsOfItsOwnGroups() {
+        rig.cluster.reports.put(0, READY);
+        rig.cluster.states.add(Topology.State.ACTIVE);
+        assertThat(rig.get("/readyz").status()).isEqualTo(200);
+
+        rig.cluster.groups.add(new Topology.Group("stock", 0, List.of(1, 2, 3), List.of(1, 2), List.of(3), true));
+        assertThat(rig.get("/readyz").status()).isEqualTo(200);
+        rig.cluster.groups.add(new Topology.Group("stock", 1, List.of(0, 2, 3), List.of(0, 2), List.of(3), true));
+        assertThat(rig.get("/readyz").text()).contains("until their repair ends: stock of shard 1.");
+    }
+
+    @Test
+    void aGroupWithNowhereToRebuildIsDegradedAlthoughItsLeaderMoves() {
+        rig.cluster.states.set(2, Topology.State.LOST);
+        rig.cluster.groups.add(new Topology.Group("stock", 0, List.of(2, 0, 1), List.of(0, 1, 2), List.of(), true));
+
+        assertThat(new MapView(rig.cluster.topology()).repairs()).isEmpty();
     }
 
     @Test
