@@ -111,6 +111,17 @@ test("an order that was cancelled leaves the preview, and a replay of it says th
   assert.equal((await cluster.ask("/v1/actions?limit=1")).actions[0].verb, "cancel");
 });
 
+test("an order whose capture was dismissed says so, and offers no action", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  const placed = await cluster.place("dismissed");
+  const history = [{ step: "payment", outcome: "dismissed", at: placed.accepted_at }];
+  const order = { ...placed, status: "confirmed", step: "done", charge: "failed", history };
+  await page.route(`**/dismissed/orders/${order.id}`, (route) => route.fulfill({ json: order }));
+  await page.goto(`${page.url().split("#")[0]}#/orders/dismissed/${order.id}`);
+  await sees(page, "An operator has dismissed this order's capture");
+  assert.equal(await button(page, /Replay…|Dismiss…/).count(), 0);
+});
+
 test("refused captures are called unpaid, and can be dismissed but not cancelled", async () => {
   const page = await openConsole(browser, cluster, 0, DESKTOP);
   const order = { ...(await cluster.place("unpaid")), status: "confirmed", step: "done", charge: "failed" };

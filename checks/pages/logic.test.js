@@ -183,3 +183,9 @@ test("a provider that failed its last calls raises an alarm until a later one su
   ]);
   assert.deepEqual(headlines({ gates: [failed, { last_calls_failed: false, idle_ms: 10_000 }] }), []);
 });
+
+test("calls that have failed raise no alarm once no order waits", () => {
+  const gates = [{ recent_calls: 10, recent_failures: 6 }];
+  assert.equal(headlines({ gates }).length, 1);
+  assert.deepEqual(headlines({ gates, backlog: { moving: 0, finishing: 0 } }), []);
+});

@@ -109,7 +109,6 @@ test("a new tab finishes the order whose answer another lost", async () => {
 test("an undecided order is not offered as safe to repeat once the cookie has gone", async () => {
   const { shop } = await openShop();
   await loseAnswer(shop);
-  // Away from the shop, whose next poll could set the old cookie again.
   await shop.goto("about:blank");
   await shop.context().clearCookies();
   await shop.goto(cluster.file.shop_url);
@@ -289,6 +288,45 @@ test("the list keeps its orders when its node dies, says when all are down, and 
   await shop.waitForEvent("requestfailed");
   await cluster.run("up");
   await cards.nth(14).waitFor();
+});
+
+test("an order that is placed in one window shows in the other without a poll", async () => {
+  const { shop } = await openShop();
+  const other = await browser.openBeside(shop);
+  await sees(listOf(other), "No orders yet.");
+  await other.clock.install();
+  await other.reload();
+  await sees(listOf(other), "No orders yet.");
+  await other.clock.pauseAt(Date.now() + 5000);
+  await place(shop);
+  await sees(listOf(other), "$34.00");
+});
+
+test("a new guest is not shown the last guest's orders", async () => {
+  const { shop } = await openShop();
+  await place(shop);
+  await sees(listOf(shop), "$34.00");
+  await shop.context().clearCookies();
+  await sees(shop.locator("form"), /Place order$/);
+  await shop.clock.setFixedTime(Date.now());
+  await sees(listOf(shop), "No orders yet.");
+});
+
+test("two tabs of a first visit are one guest", async () => {
+  const first = await browser.open("about:blank");
+  const guests = new Set();
+  await first.context().route("**/api/pass", async (route) => {
+    await setTimeout(1000);
+    await route.continue();
+  });
+  first.context().on("response", async (response) => {
+    if (response.url().endsWith("/api/pass")) {
+      guests.add((await response.json().catch(() => ({ guest: [...guests][0] }))).guest);
+    }
+  });
+  const tabs = await Promise.all([0, 1].map(() => browser.openBeside(first, cluster.file.shop_url)));
+  await Promise.all(tabs.map((tab) => sees(listOf(tab), "No orders yet.")));
+  assert.equal(guests.size, 1);
 });
 
 test("no page failed", () => assert.deepEqual(browser.errors, []));

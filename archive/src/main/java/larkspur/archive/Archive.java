@@ -124,9 +124,10 @@ public final class Archive {
                 then.accept(UNAVAILABLE);
                 return;
             }
-            then.accept(found.whole()
-                    ? Recalled.complete(request, reply, copies)
-                    : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE));
+            then.accept(
+                    found.whole()
+                            ? Recalled.complete(request, reply, copies)
+                            : Recalled.beginning(request, reply, copies).orElse(UNAVAILABLE));
         });
     }
 

@@ -76,7 +76,9 @@ final class Labels {
         askedNanos = loop.nanoTime();
         intakes.ask(KEEPER, Chore.newBuilder().setReadLabel(true), reply -> {
             reply.ifPresent(known -> label = known.getChore().getLabel());
-            if (label.getSettled() || (reply.isPresent() && (intakes.leads(KEEPER) || !label.getId().isEmpty()))) {
+            if (label.getSettled()
+                    || (reply.isPresent()
+                            && (intakes.leads(KEEPER) || !label.getId().isEmpty()))) {
                 check();
             } else {
                 loop.schedule(PERIOD, this::look);
@@ -93,7 +95,10 @@ final class Labels {
         errands.run(
                 () -> known.getSettled()
                         ? withHome(known)
-                        : sighting.setId(mayWrite && !has(vault, known.getId()) ? write(fresh) : require(vault, known.getId()))
+                        : sighting.setId(
+                                        mayWrite && !has(vault, known.getId())
+                                                ? write(fresh)
+                                                : require(vault, known.getId()))
                                 .build(),
                 seen -> {
                     found = known.getSettled() && seen.filter(known::equals).isPresent();

@@ -97,7 +97,8 @@ public final class S3Vault implements Vault {
     /** The endpoint is left out, since nodes may reach one store at different addresses. */
     @Override
     public String identityOf(String name) {
-        return Md5Utils.md5AsBase64((bucket + '/' + prefix + name).getBytes(UTF_8)).replaceAll("\\W", "");
+        return Md5Utils.md5AsBase64((bucket + '/' + prefix + name).getBytes(UTF_8))
+                .replaceAll("\\W", "");
     }
 
     @Override

@@ -23,7 +23,13 @@ final class IntakeRequest {
     private final BooleanSupplier abandoned;
     private final Consumer<Outcome> callback;
 
-    IntakeRequest(ClusterView cluster, int shard, Request request, Duration wait, BooleanSupplier abandoned, Consumer<Outcome> callback) {
+    IntakeRequest(
+            ClusterView cluster,
+            int shard,
+            Request request,
+            Duration wait,
+            BooleanSupplier abandoned,
+            Consumer<Outcome> callback) {
         this.cluster = cluster;
         this.shard = shard;
         this.request = request;
@@ -44,7 +50,10 @@ final class IntakeRequest {
         }
         cluster.archive().complete(shard, request, reply, whole -> {
             if (whole.hasOrder()
-                    && Long.compareUnsigned(whole.getOrder().getVersion(), request.getRead().getAfterVersion()) <= 0
+                    && Long.compareUnsigned(
+                                    whole.getOrder().getVersion(),
+                                    request.getRead().getAfterVersion())
+                            <= 0
                     && waitLeft().isPositive()) {
                 awaitReturn(whole, reply.getLookup().getEdition());
             } else {
@@ -62,27 +71,38 @@ final class IntakeRequest {
         }
         Request.Builder again = request.toBuilder();
         again.getReadBuilder().setArchiveEdition(edition);
-        cluster.intake().ask(shard, again.build(), waitLeft(), abandoned,
-                reply -> {
-                    cluster.budget().release(customer, bytes);
-                    // The shard doesn't wait if it has archived more meanwhile, since that may be a later copy of this order.
-                    boolean waited = reply.hasLookup() && (reply.getLookup().getEdition() == edition || !waitLeft().isPositive());
-                    complete(waited ? archived : reply);
-                },
-                failure -> {
-                    cluster.budget().release(customer, bytes);
-                    fail(failure);
-                });
+        cluster.intake()
+                .ask(
+                        shard,
+                        again.build(),
+                        waitLeft(),
+                        abandoned,
+                        reply -> {
+                            cluster.budget().release(customer, bytes);
+                            // The shard doesn't wait if it has archived more meanwhile, since that may be a later copy
+                            // of this order.
+                            boolean waited = reply.hasLookup()
+                                    && (reply.getLookup().getEdition() == edition
+                                            || !waitLeft().isPositive());
+                            complete(waited ? archived : reply);
+                        },
+                        failure -> {
+                            cluster.budget().release(customer, bytes);
+                            fail(failure);
+                        });
     }
 
     private Duration waitLeft() {
-        return wait.isZero() ? wait : Duration.ofNanos(Math.max(0, waitUntilNanos - cluster.loop().nanoTime()));
+        return wait.isZero()
+                ? wait
+                : Duration.ofNanos(Math.max(0, waitUntilNanos - cluster.loop().nanoTime()));
     }
 
     private void fail(Requests.Failure failure) {
-        callback.accept(switch (failure) {
-            case OVERLOADED -> Undecided.OVERLOADED;
-            case UNAVAILABLE -> Undecided.UNAVAILABLE;
-        });
+        callback.accept(
+                switch (failure) {
+                    case OVERLOADED -> Undecided.OVERLOADED;
+                    case UNAVAILABLE -> Undecided.UNAVAILABLE;
+                });
     }
 }

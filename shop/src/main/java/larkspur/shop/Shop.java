@@ -45,8 +45,7 @@ final class Shop {
                 .findFirst();
         return switch (request.method() + " " + request.path()) {
             case "GET /api/products" -> Json.of(200, Till.PRODUCTS);
-            case "GET /api/pass" ->
-                welcome(guest.orElseGet(() -> "guest-" + HexFormat.of().toHexDigits(RANDOM.nextLong(), 12)));
+            case "GET /api/pass" -> guest.isPresent() ? Json.of(200, passes.issue(guest.get())) : welcome();
             case "POST /api/orders" ->
                 guest.map(known -> till.sell(known, Json.read(request, Till.Basket.class)))
                         .orElseGet(() -> Json.problem(403, "The shop needs its cookie to know whose order this is."));
@@ -59,7 +58,9 @@ final class Shop {
         };
     }
 
-    private HttpResponse welcome(String guest) throws InterruptedException {
+    /** Only a new guest gets a cookie, or an answer that was on its way would put back one that has just been cleared. */
+    private HttpResponse welcome() throws InterruptedException {
+        String guest = "guest-" + HexFormat.of().toHexDigits(RANDOM.nextLong(), 12);
         return Json.of(200, passes.issue(guest))
                 .with(
                         "set-cookie",

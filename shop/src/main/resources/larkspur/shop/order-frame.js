@@ -9,6 +9,7 @@ export class OrderFrame {
   showing = false;
   #loading = false;
   #sentAt = 0;
+  #guest = null;
   /** How many orders the page lists. One from another node starts with as many. */
   #listed = 0;
 
@@ -26,11 +27,12 @@ export class OrderFrame {
   }
 
   /** A new fragment hands the page its token without a reload, and makes it look for new orders. The frame must be drawn. */
-  renew({ node, token }, always) {
+  renew({ node, guest, token }, always) {
     const failed = !this.showing && !this.#loading;
-    if (node && (always || failed || node !== this.node || Math.abs(Date.now() - this.#sentAt) > RENEW_MS)) {
+    const outdated = node !== this.node || guest !== this.#guest || Math.abs(Date.now() - this.#sentAt) > RENEW_MS;
+    if (node && (always || failed || outdated)) {
       this.showing &&= node === this.node;
-      [this.node, this.#sentAt, this.#loading] = [node, Date.now(), !this.showing];
+      [this.node, this.#guest, this.#sentAt, this.#loading] = [node, guest, Date.now(), !this.showing];
       this.element.contentWindow.location.replace(`${node}/orders#token=${token}&orders=${this.#listed}`);
     }
   }

@@ -46,10 +46,19 @@ let hasCookie = false;
 let trouble = "";
 
 async function renewPass(always) {
-  const pass = await request("/api/pass");
+  // Tabs that asked together without a cookie would each be given a guest of their own.
+  const pass = await navigator.locks.request("larkspur.pass", () => request("/api/pass"));
   checkout.belongTo(pass.guest);
   frame.renew(pass, always);
   [reachable, hasCookie] = [pass.node !== null, true];
+}
+
+/** An order that another tab has placed must show here as soon as its receipt does. */
+function followOtherTab() {
+  draw();
+  if (checkout.now.state === "placed") {
+    attempt(() => renewPass(true));
+  }
 }
 
 async function attempt(work) {
@@ -229,7 +238,7 @@ for (;;) {
   await attempt(async () => {
     if (!checkout) {
       products = await request("/api/products");
-      checkout = new Checkout({ [products[0].sku]: 1 }, draw);
+      checkout = new Checkout({ [products[0].sku]: 1 }, followOtherTab);
     }
     await renewPass(false);
     draw();

@@ -31,7 +31,6 @@ import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The archive as a shop meets it. Half of the seeds of {@link SeedsTest} have one too, under every other fault. */
 class ArchiveTest {

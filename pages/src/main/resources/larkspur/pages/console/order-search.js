@@ -77,13 +77,15 @@ function detail(order) {
     Hold: order.hold,
     Charge: order.charge,
   };
-  const verbs =
-    order.status === "stuck" ? ["replay", "cancel"] : order.charge === "failed" ? ["replay", "dismiss"] : [];
+  const dismissed = order.charge === "failed" && order.history.some((entry) => entry.outcome === "dismissed");
+  const refused = order.charge === "failed" && !dismissed;
+  const verbs = order.status === "stuck" ? ["replay", "cancel"] : refused ? ["replay", "dismiss"] : [];
   const actions = verbs.map((verb) => html`<button @click=${() => propose(verb, order)}>${VERBS[verb].word}…</button>`);
   return html`<div class="halves">
     ${section(
       "State",
       html`<dl class="facts">${Object.entries(facts).map(([name, value]) => html`<dt>${name}</dt><dd>${value ?? "–"}</dd>`)}</dl>
+      ${dismissed ? html`<p>An operator has dismissed this order's capture, so it stays unpaid.</p>` : ""}
       ${actions.length > 0 ? html`<div class="row">${actions}</div>` : ""}`,
       `version ${order.version}`,
     )}

@@ -171,7 +171,7 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
       `Calls to ${operations.join(", ")} are held back on ${closed} of ${counted(gates, "node")}. Orders wait for it, up to their retry budget.`,
     );
     raise(
-      closed === 0 && isFailing({ calls, failures }),
+      closed === 0 && unfinished !== 0 && isFailing({ calls, failures }),
       2 * failures >= calls ? "bad" : "warn",
       `${title} has failed ${number(failures)} of ${counted(calls, "call")} in the last 90 s.`,
       "Those orders are tried again, up to their retry budget.",

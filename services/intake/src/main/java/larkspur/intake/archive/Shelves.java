@@ -79,6 +79,7 @@ final class Shelves {
     }
 
     private static void setLabel(Transaction tx, Label.Builder label) {
-        Tables.CATALOG.set(tx, Tables.CATALOG.get(tx).toBuilder().setLabel(label).build());
+        Tables.CATALOG.set(
+                tx, Tables.CATALOG.get(tx).toBuilder().setLabel(label).build());
     }
 }
