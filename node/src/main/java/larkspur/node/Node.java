@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -106,10 +107,14 @@ public record Node(
         }
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
-        Function<List<HttpClient>, RegionGates> gatesTo = regions -> new RegionGates(
-                LimiterWatch.over(regions, world.loop()::nanoTime), settings.shards(), settings.callTimeout(), newGate);
-        RegionGates payment = gatesTo.apply(clocks.regions());
-        RegionGates warehouse = gatesTo.apply(clocks.warehouseRegions());
+        BiFunction<String, List<HttpClient>, RegionGates> gatesTo = (name, regions) -> new RegionGates(
+                name,
+                LimiterWatch.over(regions, world.loop()::nanoTime),
+                settings.shards(),
+                settings.callTimeout(),
+                newGate);
+        RegionGates payment = gatesTo.apply("payment", clocks.regions());
+        RegionGates warehouse = gatesTo.apply("warehouse", clocks.warehouseRegions());
         MapPlacement placement = new MapPlacement(settings, directory.atlas());
         DiskWatch disks = new DiskWatch(
                 world, Topic.SHORT_OF_DISK, settings.shards(), placement::nodesOfShard, strain.shortOfDisk());

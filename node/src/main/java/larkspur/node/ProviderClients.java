@@ -62,28 +62,30 @@ final class ProviderClients {
         private final ProviderKind provider;
         private final int index;
         private URI url;
+        private Http2Client connections;
         private HttpClient client;
 
         RegionClient(ProviderKind provider, int index) {
             this.provider = provider;
             this.index = index;
             this.url = provider.in(cluster).get(index);
-            this.client = connect();
+            connect();
         }
 
-        /** The old client is left open, for the calls that are on their way. */
         void moveTo(ClusterSettings settings) {
             URI next = provider.in(settings).get(index);
             if (!next.equals(url)) {
+                connections.closeWhenIdle();
                 url = next;
-                client = connect();
+                connect();
             }
         }
 
-        private HttpClient connect() {
+        private void connect() {
             ClientLimits limits =
                     ClientLimits.ofProviderRegion(provider.in(cluster).size());
-            return watch.watch(provider, index, new Http2Client(loop, url, trust, limits));
+            connections = new Http2Client(loop, url, trust, limits);
+            client = watch.watch(provider, index, connections);
         }
 
         @Override

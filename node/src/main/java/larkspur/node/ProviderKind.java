@@ -2,21 +2,18 @@ package larkspur.node;
 
 import java.net.URI;
 import java.util.List;
-import larkspur.events.Operation;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
 
 /** The two providers, and where each has its list of regions. */
 enum ProviderKind {
-    PAYMENT("--payment-url", Operation.VOID),
-    WAREHOUSE("--warehouse-url", Operation.RELEASE);
+    PAYMENT("--payment-url"),
+    WAREHOUSE("--warehouse-url");
 
     final String option;
-    final Operation undo;
 
-    ProviderKind(String option, Operation undo) {
+    ProviderKind(String option) {
         this.option = option;
-        this.undo = undo;
     }
 
     List<URI> in(ClusterSettings settings) {

@@ -2,24 +2,27 @@ package larkspur.node;
 
 import java.io.IOException;
 import java.net.URI;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import larkspur.node.v1.AnsweredCall;
 import larkspur.node.v1.Region;
 import larkspur.node.v1.Regions;
 import larkspur.providers.KnownCall;
 import larkspur.providers.Records;
+import larkspur.rules.Fence;
 import larkspur.transport.Http2Client;
 import larkspur.transport.NettyLoop;
 import larkspur.transport.Trust;
 
 /**
  * Holds a starting founder's regions against those that it had before or, if it had none, against a running node's. A new address
- * must find a call that was answered at the old one. If the node knows of no such call, it makes one there that moves nothing.
+ * must find a call that was answered at the old one. If the node knows of no such call, the new address must show a fence that
+ * the old one has.
  *
  * @param tries how often a provider is asked, a second apart, since it may be starting too
  */
@@ -85,7 +88,7 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
                 if (!isSame(url, region.getUrl())) {
                     // While nodes run with another address, they may call it at any moment.
                     boolean inUse = running.isPresent() && !lists(provider.in(running.get()), url);
-                    move(provider, index, regions.size(), region, url, inUse);
+                    move(provider, region, url, inUse);
                 }
                 region.setUrl(url);
             }
@@ -94,38 +97,51 @@ record RegionMoves(RegionsFile file, Function<URI, Records> recordsAt, int tries
         return settled.build();
     }
 
-    private void move(ProviderKind provider, int index, int regions, Region.Builder region, String url, boolean inUse)
+    private void move(ProviderKind provider, Region.Builder region, String url, boolean inUse)
             throws Refusal, IOException, InterruptedException {
         String change = "%s has %s in the place of %s".formatted(provider.option, url, region.getUrl());
-        KnownCall call;
+        Records moved = recordsAt.apply(URI.create(url));
         if (region.hasAnswered()) {
             AnsweredCall answered = region.getAnswered();
-            call = new KnownCall(answered.getOrder(), answered.getCustomer(), answered.getKey());
+            KnownCall call = new KnownCall(answered.getOrder(), answered.getCustomer(), answered.getKey());
+            requireShown(() -> moved.contain(call), change, "it doesn't know the call " + call.key());
         } else {
-            Records old = recordsAt.apply(URI.create(region.getUrl()));
+            Set<Fence> fences;
             try {
-                call = insist(() -> old.mark(provider.undo, index, regions, new SecureRandom()));
+                fences = fencesAt(region.getUrl());
             } catch (IOException e) {
                 if (region.getCalled() || inUse) {
                     throw new Refusal(("%s. Nothing can show that both lead to the same records: this node knows of no"
-                                    + " call that was answered at the old address, and got no verdict there now (%s).")
+                                    + " call that was answered at the old address, and found no fence there now (%s).")
                             .formatted(change, e.getMessage()));
                 }
                 region.clearFormerUrl();
                 return;
             }
-        }
-        if (!finds(url, call, change)) {
-            throw new Refusal(
-                    "%s, but it leads to other records: it doesn't know the call %s.".formatted(change, call.key()));
+            // Each fence has 64 random bits, so one is proof enough, and others may have been replaced meanwhile.
+            requireShown(
+                    () -> !Collections.disjoint(fences, moved.fences()),
+                    change,
+                    "it has none of the old address's fences");
         }
         region.setFormerUrl(region.getUrl());
     }
 
-    private boolean finds(String url, KnownCall call, String change) throws IOException, InterruptedException {
-        Records records = recordsAt.apply(URI.create(url));
+    /** @throws IOException if the address gives no answer, or has no fence */
+    private Set<Fence> fencesAt(String url) throws IOException, InterruptedException {
+        Set<Fence> fences = insist(recordsAt.apply(URI.create(url))::fences);
+        if (fences.isEmpty()) {
+            throw new IOException("it lists none");
+        }
+        return fences;
+    }
+
+    private void requireShown(Question<Boolean> proof, String change, String otherwise)
+            throws Refusal, IOException, InterruptedException {
         try {
-            return insist(() -> records.contain(call));
+            if (!insist(proof)) {
+                throw new Refusal("%s, but it leads to other records: %s.".formatted(change, otherwise));
+            }
         } catch (IOException e) {
             throw new IOException(("%s, and must show that it leads to the same records, but %s. Start this node when"
                             + " it answers, or with the old address")

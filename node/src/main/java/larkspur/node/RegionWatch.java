@@ -12,7 +12,6 @@ import larkspur.platform.Network;
 import larkspur.platform.Network.Topic;
 import larkspur.providers.CallSampler;
 import larkspur.providers.KnownCall;
-import larkspur.transport.Http2Client;
 import larkspur.transport.HttpClient;
 
 /**
@@ -54,13 +53,12 @@ final class RegionWatch {
         loop.schedule(REPEAT, this::repeat);
     }
 
-    HttpClient watch(ProviderKind provider, int index, Http2Client client) {
-        // An address that no call has reached holds nothing, so a mistyped one can still be corrected.
-        client.beforeFirstPost(
-                () -> change(regions -> provider.in(regions, index).setCalled(true)));
+    HttpClient watch(ProviderKind provider, int index, HttpClient client) {
         return new CallSampler(
                 client,
                 loop,
+                // A call waits for its fence, so a mistyped address gets none and can still be corrected.
+                () -> change(regions -> provider.in(regions, index).setCalled(true)),
                 call -> change(regions -> provider.in(regions, index).setAnswered(stamp(call))));
     }
 

@@ -20,6 +20,7 @@ import larkspur.node.v1.AnsweredCall;
 import larkspur.node.v1.Regions;
 import larkspur.node.v1.Welcome;
 import larkspur.providers.Records;
+import larkspur.rules.Fence;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RegionMovesTest {
     private final List<String> keysAtA = new ArrayList<>();
 
-    /** The keys that each host has verdicts for. Any other host is down. */
+    /** The keys that each host has verdicts for. Any other host is down. Hosts with the same initial have the same fence. */
     private final Map<String, List<String>> hosts =
             new HashMap<>(Map.of("a", keysAtA, "a2", keysAtA, "staging", new ArrayList<>()));
 
@@ -77,10 +78,10 @@ class RegionMovesTest {
     }
 
     @Test
-    void withNoKnownCallOneIsMadeAtTheRunningFoundersAddress() throws Exception {
+    void withNoKnownCallANewAddressMustShowTheOldOnesFences() throws Exception {
         assertThatThrownBy(() -> start("staging", "a")).hasMessageContaining("other records");
         assertThat(objection(start("a2", "a"), regions("a"))).isEmpty();
-        assertThat(keysAtA).isNotEmpty().allMatch(key -> key.endsWith("-release-try1"));
+        assertThatIOException().isThrownBy(() -> start("down", null)).withMessageContaining("connection refused");
     }
 
     @Test
@@ -176,13 +177,15 @@ class RegionMovesTest {
         if (keys == null) {
             return new HttpClient.NotSent("connection refused");
         }
-        String body = "{'result':'nothing'}";
+        String body;
         if (request.path().equals("/v1/lookup")) {
             body = keys.stream()
                     .map(key -> "{'key':'" + key + "','result':'nothing'}")
                     .collect(Collectors.joining(",", "{'verdicts':[", "]}"));
         } else {
-            keys.add(request.headers().get("idempotency-key"));
+            assertThat(request.path()).isEqualTo("/v1/fences");
+            Fence fence = new Fence(0, 1, url.getHost().charAt(0));
+            body = "{'fences':[{'caller':'c','fence':'" + fence + "'}]}";
         }
         return HttpResponse.of(200, "application/json", body.replace('\'', '"').getBytes(UTF_8));
     }

@@ -2,8 +2,10 @@ package larkspur.providers;
 
 import static larkspur.events.JsonBuffer.fragment;
 
+import java.util.HexFormat;
 import larkspur.events.BasketJson;
 import larkspur.events.CallRequest;
+import larkspur.events.Decision;
 import larkspur.events.JsonBuffer;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
@@ -20,6 +22,8 @@ final class CallBodies {
     private static final byte[] AMOUNT = fragment(",'amount':");
     private static final byte[] CURRENCY = fragment(",'currency':");
     private static final byte[] PAYMENT_TOKEN = fragment(",'payment_token':");
+    private static final byte[] KEY_DIGEST = fragment(",'client_key_digest':");
+    private static final byte[] REASON = fragment(",'reason':");
     private static final byte[] SKUS = fragment(",'skus':");
     private static final byte[] LINES = fragment(",'lines':");
     private static final byte[] SHIP_TO = fragment(",'ship_to':");
@@ -39,6 +43,14 @@ final class CallBodies {
         }
         if (!request.currency().isEmpty()) {
             json.raw(AMOUNT).number(request.amount()).raw(CURRENCY).string(request.currency());
+        }
+        if (!request.keyDigest().isEmpty()) {
+            json.raw(KEY_DIGEST)
+                    .string(HexFormat.of().formatHex(request.keyDigest().toByteArray()));
+        }
+        Decision reason = request.reason();
+        if (reason != null) {
+            json.raw(REASON).string(reason.word());
         }
         switch (operation) {
             case AUTHORIZE -> {

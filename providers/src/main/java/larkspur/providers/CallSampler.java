@@ -12,20 +12,23 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 
-/** Passes requests on to one region, and now and then reports a call that has had a verdict there. */
+/** Passes requests on to one region. It reports the first call, and now and then one that has had a verdict there. */
 public final class CallSampler implements HttpClient {
     /** A recent call also tells the records from an old copy of them. */
     public static final Duration PERIOD = Duration.ofMinutes(1);
 
     private final HttpClient region;
     private final Loop loop;
+    private final Runnable onFirstCall;
     private final Consumer<KnownCall> onSample;
     private final Verdicts verdicts = new Verdicts();
     private long dueNanos;
+    private boolean called;
 
-    public CallSampler(HttpClient region, Loop loop, Consumer<KnownCall> onSample) {
+    public CallSampler(HttpClient region, Loop loop, Runnable onFirstCall, Consumer<KnownCall> onSample) {
         this.region = region;
         this.loop = loop;
+        this.onFirstCall = onFirstCall;
         this.onSample = onSample;
         this.dueNanos = loop.nanoTime();
     }
@@ -36,6 +39,10 @@ public final class CallSampler implements HttpClient {
         if (key == null) {
             region.send(request, timeout, callback);
             return;
+        }
+        if (!called) {
+            called = true;
+            onFirstCall.run();
         }
         KnownCall call = callIn(request.body(), key);
         region.send(request, timeout, result -> {

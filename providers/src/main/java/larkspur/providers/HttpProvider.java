@@ -18,6 +18,7 @@ import larkspur.rules.Call;
 import larkspur.rules.Subject;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.fence.Origin;
+import larkspur.saga.fence.Region;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -35,24 +36,36 @@ public final class HttpProvider implements Provider {
     private Duration timeout;
     private final CallBodies bodies = new CallBodies();
     private final Verdicts verdicts = new Verdicts();
+    private final AnswerReader refusals = new AnswerReader();
     private final OrderTraits traits = new OrderTraits();
 
     private final Map<Call.Operation, String> paths = new HashMap<>();
     private final List<HttpClient> pinged;
+    private final List<Region> own;
+    private Origin lastOrigin = new Origin("", "");
+    private Headers lastHeaders = JSON;
 
-    public HttpProvider(List<HttpClient> regions, Duration timeout) {
-        this(regions, regions, timeout);
+    public HttpProvider(String name, List<HttpClient> regions, Duration timeout) {
+        this(name, regions, IntStream.range(0, regions.size()).boxed().toList(), timeout);
     }
 
     /**
      * The provider's regions share out the buckets as shards do, so a node calls only those of the shards that it leads.
      *
-     * @param pinged the regions of the customers that this one is used for. A ping names no customer, and passes if any of them does
+     * @param name the provider's, as it stands in the names of callers
+     * @param used the regions of the customers that this one is used for. A ping names no customer, and passes if any of them does
      */
-    public HttpProvider(List<HttpClient> regions, List<HttpClient> pinged, Duration timeout) {
+    public HttpProvider(String name, List<HttpClient> regions, List<Integer> used, Duration timeout) {
         this.regions = List.copyOf(regions);
-        this.pinged = List.copyOf(pinged);
+        this.pinged = used.stream().map(regions::get).toList();
         this.timeout = timeout;
+        this.own = used.stream()
+                .map(number -> new Region(name, number, new HttpWitness(regions.get(number), () -> this.timeout)))
+                .toList();
+    }
+
+    public List<Region> witnesses() {
+        return own;
     }
 
     void setTimeout(Duration timeout) {
@@ -64,7 +77,7 @@ public final class HttpProvider implements Provider {
         String id = new OrderRef(order.key()).id();
         String path = paths.computeIfAbsent(call.operation(), operation -> "/v1/" + operation.word());
         String key = call.key().text(id, call.operation());
-        Headers headers = traced(order, JSON.with("idempotency-key", key));
+        Headers headers = traced(order, headersOf(origin).with("idempotency-key", key));
         long holdExpiresAt = CallRequest.in(call).holdExpiresAt();
         if (holdExpiresAt != 0) {
             // However slow the call is, the goods must not move once the hold has ended.
@@ -82,24 +95,29 @@ public final class HttpProvider implements Provider {
     @Override
     public void close(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
         String key = call.key().text(new OrderRef(order.key()).id(), call.operation());
-        lookUp(order, key, json -> verdicts.find(json, key), callback);
+        lookUp(order, key, headersOf(origin), json -> verdicts.find(json, key), callback);
     }
 
     @Override
     public void lookUp(Subject order, Consumer<Answer> callback) {
-        lookUp(order, "", verdicts::list, callback);
+        lookUp(order, "", JSON, verdicts::list, callback);
     }
 
     @Override
     public void closeAndLookUp(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
-        lookUp(order, call.key().text(new OrderRef(order.key()).id(), call.operation()), verdicts::list, callback);
+        lookUp(
+                order,
+                call.key().text(new OrderRef(order.key()).id(), call.operation()),
+                headersOf(origin),
+                verdicts::list,
+                callback);
     }
 
     @Override
     public void ping(Call.Operation operation, Consumer<Boolean> callback) {
         List<Boolean> answers = new ArrayList<>();
         for (HttpClient region : pinged) {
-            region.send(healthCheck(operation), timeout, result -> {
+            region.send(HttpRequest.get("/v1/" + operation.word(), HttpWitness.UNCACHED), timeout, result -> {
                 boolean passed = result instanceof HttpResponse response && response.status() == 200;
                 boolean settled = answers.contains(true);
                 answers.add(passed);
@@ -121,15 +139,21 @@ public final class HttpProvider implements Provider {
                         .toArray();
     }
 
-    static HttpRequest healthCheck(Call.Operation operation) {
-        return HttpRequest.get("/v1/" + operation.word(), Headers.of("cache-control", "no-cache"));
+    /** A group sends many requests after each commit, all from one origin, so their headers are encoded once. */
+    private Headers headersOf(Origin origin) {
+        if (!origin.equals(lastOrigin)) {
+            lastOrigin = origin;
+            lastHeaders = JSON.with("caller", origin.caller()).with("position", origin.position());
+        }
+        return lastHeaders;
     }
 
-    private void lookUp(Subject order, String close, Function<byte[], Answer> reader, Consumer<Answer> callback) {
+    private void lookUp(
+            Subject order, String close, Headers headers, Function<byte[], Answer> reader, Consumer<Answer> callback) {
         byte[] body = bodies.lookUp(order, new OrderRef(order.key()).id(), close);
         exchange(
                 order,
-                HttpRequest.post(LOOK_UP, traced(order, JSON), body),
+                HttpRequest.post(LOOK_UP, traced(order, headers), body),
                 timeout,
                 response -> answerToLookUp(response, reader),
                 callback);
@@ -180,10 +204,11 @@ public final class HttpProvider implements Provider {
                     ? new Blocked(isDatedFrom(holdExpiresAt, response))
                     : answer;
         }
-        boolean inDoubt = !Verdicts.saysNotExecuted(response.body(), key);
+        boolean inDoubt = !verdicts.saysNotExecuted(response.body(), key);
         String error = describe(path, response);
         return switch (response.status()) {
             case 400 -> new Invalid(error, inDoubt);
+            case 412 -> fenced(path, response, inDoubt);
             case 429 -> new Throttled(inDoubt);
             case 503 -> inDoubt ? new InDoubt(error) : new Refused(error);
             // A 409 or 422 shows that the key has been used, and a 500 may hide an effect.
@@ -205,15 +230,23 @@ public final class HttpProvider implements Provider {
     }
 
     /** A look-up that is turned down says nothing of the call that it is about. */
-    private static Answer answerToLookUp(HttpResponse response, Function<byte[], Answer> reader) {
+    private Answer answerToLookUp(HttpResponse response, Function<byte[], Answer> reader) {
         return switch (response.status()) {
             case 200 -> reader.apply(response.body());
+            case 412 -> fenced(LOOK_UP, response, false);
             case 429 -> new Throttled(false);
             default ->
                 response.status() / 100 == 4
                         ? new Unusable(describe(LOOK_UP, response))
                         : new InDoubt(describe(LOOK_UP, response));
         };
+    }
+
+    private Answer fenced(String path, HttpResponse response, boolean inDoubt) {
+        return refusals.read(
+                response.body(),
+                in -> new Fenced(HttpWitness.refusal(in).current(), inDoubt),
+                error -> new InDoubt(describe(path, response) + ", but " + error));
     }
 
     /** Leaves the body out: a provider may quote the payment token. */

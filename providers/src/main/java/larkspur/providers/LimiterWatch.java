@@ -53,6 +53,7 @@ public final class LimiterWatch implements HttpClient {
 
     private final HttpClient client;
     private final LongSupplier clock;
+    private final Verdicts verdicts = new Verdicts();
     private final Spacing spacing = new Spacing();
     private final Map<String, Run> runs = new HashMap<>();
     private long judgeAt;
@@ -117,7 +118,7 @@ public final class LimiterWatch implements HttpClient {
     private boolean isLimiters(HttpResponse refusal, @Nullable String key, long number, Run run) {
         long now = clock.getAsLong();
         run.since = run.refusals++ == 0 ? now : run.since;
-        boolean providers = run.isOutage(now) || (key != null && Verdicts.saysNotExecuted(refusal.body(), key));
+        boolean providers = run.isOutage(now) || (key != null && verdicts.saysNotExecuted(refusal.body(), key));
         spacing.change(number, providers || key == null ? Fate.UNCLEAR : Fate.REFUSED);
         if (!providers && now >= Math.max(foundUntil, judgeAt)) {
             judge(number, now);

@@ -5,12 +5,12 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.IntStream;
-import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.platform.Buckets;
 import larkspur.platform.Loop;
 import larkspur.saga.transactions.ProviderTime;
 import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
 
 /**
  * The time by which each order's hold ends, which is that of its region of the payment provider. Until that region has answered, the
@@ -18,6 +18,9 @@ import larkspur.transport.HttpClient;
  */
 public final class PaymentClocks implements ProviderTime {
     private static final Duration FIRST_ASKING = Duration.ofSeconds(5);
+
+    /** Every adapter answers this from its own tables, so it costs the real provider nothing. */
+    private static final HttpRequest PROBE = HttpWitness.fencesRequest("none");
 
     private final Loop loop;
     private final List<ProviderClock> clocks;
@@ -72,18 +75,15 @@ public final class PaymentClocks implements ProviderTime {
         ProviderClock clock = clocks.get(region);
         long answers = clock.answers();
         if (answers == answersBefore) {
-            watched.get(region).send(HttpProvider.healthCheck(Operation.AUTHORIZE), FIRST_ASKING, _ -> {});
+            watched.get(region).send(PROBE, FIRST_ASKING, _ -> {});
         }
         loop.schedule(clock.isChecked() ? ProviderClock.FRESH : FIRST_ASKING, () -> probeIfQuiet(region, answers));
     }
 
     private void probeUntilKnown(int turn) {
         if (!warehouseClock.isChecked() && !clocks.stream().allMatch(ProviderClock::isChecked)) {
-            // One operation may be down by itself.
-            int regions = watchedWarehouse.size();
-            Operation operation = turn < regions ? Operation.RESERVE : Operation.RELEASE;
-            watchedWarehouse.get(turn % regions).send(HttpProvider.healthCheck(operation), FIRST_ASKING, _ -> {});
-            loop.schedule(FIRST_ASKING, () -> probeUntilKnown((turn + 1) % (2 * regions)));
+            watchedWarehouse.get(turn).send(PROBE, FIRST_ASKING, _ -> {});
+            loop.schedule(FIRST_ASKING, () -> probeUntilKnown((turn + 1) % watchedWarehouse.size()));
         }
     }
 }

@@ -92,8 +92,9 @@ final class ProviderClock implements InstantSource {
     }
 
     private void hear(HttpResponse response, boolean cacheable, long sent) {
-        boolean firstHand =
-                response.status() == 200 && !(cacheable && response.headers().get("age") != null);
+        // Some proxies give every answer an age, and calls wait until the clock has been checked.
+        String age = cacheable ? response.headers().get("age") : null;
+        boolean firstHand = response.status() == 200 && (age == null || age.equals("0"));
         answers += firstHand ? 1 : 0;
         String date = response.headers().get("date");
         if (date == null || !parse(date)) {

@@ -24,7 +24,11 @@ public final class RegionGates {
     private final Map<List<Integer>, LedgerSource> byRegions = new LinkedHashMap<>();
 
     public RegionGates(
-            List<HttpClient> regions, int shards, Duration callTimeout, Function<Gate.Endpoint, Gate> newGate) {
+            String name,
+            List<HttpClient> regions,
+            int shards,
+            Duration callTimeout,
+            Function<Gate.Endpoint, Gate> newGate) {
         List<List<Integer>> regionsOfShards = IntStream.range(0, shards)
                 .mapToObj(shard -> regionsOf(shard, shards, regions.size()))
                 .toList();
@@ -33,7 +37,7 @@ public final class RegionGates {
         for (List<Integer> own : regionsOfShards) {
             byShard.add(byRegions.computeIfAbsent(own, _ -> {
                 List<HttpClient> clients = own.stream().map(regions::get).toList();
-                HttpProvider provider = new HttpProvider(regions, clients, callTimeout);
+                HttpProvider provider = new HttpProvider(name, regions, own, callTimeout);
                 providers.add(provider);
                 int sharing =
                         own.stream().mapToInt(region -> gatesTo[region]).max().orElseThrow();

@@ -1,53 +1,41 @@
 package larkspur.providers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static larkspur.providers.AnswerReader.required;
 
 import com.ethlo.time.ITU;
 import com.ethlo.time.LeapSecondException;
 import java.time.DateTimeException;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import larkspur.events.JsonScanner;
 import larkspur.events.Operation;
+import larkspur.providers.AnswerReader.BadField;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.calls.Provider.Answer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Reads providers' answers. One that can't be read in full leaves the call in doubt. Unknown fields are passed over. */
+/** Reads the answers to calls and look-ups. One that can't be read in full leaves the call in doubt. Unknown fields are passed over. */
 final class Verdicts {
-    private static final Logger LOG = LoggerFactory.getLogger(Verdicts.class);
-    private static final Answer UNREADABLE = new Provider.InDoubt("the answer can't be read");
     private static final String NO_EXPIRY =
             "the answer says authorized, but its expires_at is missing or is not a time like 2027-01-12T09:30:00Z";
 
     /** RFC 3339 sets no limit on decimals, and the parser takes nine. */
     private static final Pattern FINER_THAN_NANOS = Pattern.compile("(\\.\\d{9})\\d+");
 
-    /** Of a result, an operation or a key, all of which get stored. A key may be this long. */
+    /** Of a result, an operation, a reason or a key, all of which get stored. A key may be this long. */
     private static final int MOST_FIELD_BYTES = 255;
     /** Room for a link. Intake counts on all that an order holds besides its basket staying under 2 KiB. */
     private static final int MOST_TRACKING_BYTES = 512;
-    /** Of the stored fields of a look-up's list together. An order makes a handful of calls, and this holds hundreds. */
+    /** Of the stored fields of a look-up's verdicts together. An order makes a handful of calls, and this holds hundreds. */
     private static final int MOST_LIST_BYTES = 64 << 10;
-
-    private static final class TooLarge extends RuntimeException {
-        private static final long serialVersionUID = 1;
-
-        TooLarge(String what, int mostBytes) {
-            super("the answer's " + what + " is larger than " + mostBytes + " bytes", null, false, false);
-        }
-    }
-
-    /** A faulty adapter gives the same answer to every call, so each fault is logged once. */
-    private final Set<String> logged = new HashSet<>();
 
     private static final class Body {
         @Nullable
@@ -60,50 +48,65 @@ final class Verdicts {
         String result;
 
         @Nullable
+        String reason;
+
+        @Nullable
         String expiresAt;
 
         @Nullable
         String trackingNumber;
-
-        @Nullable
-        String notExecuted;
     }
 
+    private final AnswerReader reader = new AnswerReader();
+
     Answer read(byte[] json) {
-        Answer answer = whole(json, in -> answer(body(in)));
+        Answer answer = reader.read(
+                json,
+                in -> verdict(in).<Answer>map(Provider.Decided::new).orElseGet(Provider.Blocked::new),
+                Provider.InDoubt::new);
         return answer instanceof Provider.Decided(Verdict verdict) && lacksExpiry(verdict)
-                ? new Provider.InDoubt(warnOnce(NO_EXPIRY))
+                ? new Provider.InDoubt(reader.warnOnce(NO_EXPIRY))
                 : answer;
     }
 
     Answer list(byte[] json) {
         Answer list = entries(json);
-        return list instanceof Provider.Listed(List<Verdict> verdicts)
-                        && verdicts.stream().anyMatch(Verdicts::lacksExpiry)
-                ? new Provider.Unusable(warnOnce(NO_EXPIRY))
+        return list instanceof Provider.Listed listed
+                        && listed.verdicts().stream().anyMatch(Verdicts::lacksExpiry)
+                ? new Provider.Unusable(reader.warnOnce(NO_EXPIRY))
                 : list;
     }
 
     /** The key has been closed, so if it has no verdict it never will. */
     Answer find(byte[] json, String key) {
         Answer list = entries(json);
-        if (!(list instanceof Provider.Listed(List<Verdict> verdicts))) {
+        if (!(list instanceof Provider.Listed listed)) {
             return list;
         }
-        return verdicts.stream()
+        return listed.verdicts().stream()
                 .filter(verdict -> verdict.getKey().equals(key))
                 .findFirst()
                 .<Answer>map(verdict -> lacksExpiry(verdict)
-                        ? new Provider.Unusable(warnOnce(NO_EXPIRY))
-                        : new Provider.Decided(
-                                verdict.toBuilder().clearKey().clearOperation().build()))
+                        ? new Provider.Unusable(reader.warnOnce(NO_EXPIRY))
+                        : new Provider.Decided(verdict.toBuilder()
+                                .clearKey()
+                                .clearOperation()
+                                .clearReason()
+                                .build()))
                 .orElseGet(Provider.Blocked::new);
     }
 
     /** Whether a refusal's body has the provider's word that nothing has executed under this key. */
-    static boolean saysNotExecuted(byte[] json, String key) {
-        return whole(json, in -> key.equals(body(in).notExecuted) ? new Provider.Refused("") : UNREADABLE)
-                instanceof Provider.Refused;
+    boolean saysNotExecuted(byte[] json, String key) {
+        return reader.read(
+                json,
+                in -> key.equals(AnswerReader.texts(in, Set.of("not_executed")).get("not_executed")),
+                _ -> false);
+    }
+
+    /** Reads the object at the cursor. Empty if it says {@code blocked}. */
+    Optional<Verdict> verdict(JsonScanner in) {
+        return verdictIn(body(in));
     }
 
     /** A hold with no end would pass for one that never ends, and goods would be booked on it however late. */
@@ -114,79 +117,73 @@ final class Verdicts {
     }
 
     private Answer entries(byte[] json) {
-        Answer list = whole(json, in -> {
-            in.expect('{');
-            Answer answer = UNREADABLE;
-            for (boolean first = true; in.hasEntry('}', first); first = false) {
-                if (in.name().equals("verdicts")) {
-                    answer = verdicts(in);
-                } else {
-                    in.skipValue();
-                }
+        return reader.read(json, this::entries, Provider.Unusable::new);
+    }
+
+    private Answer entries(JsonScanner in) {
+        Map<String, @Nullable List<Body>> lists = new HashMap<>();
+        AnswerReader.fields(in, name -> {
+            boolean known = name.equals("verdicts") || name.equals("unanswered");
+            if (known) {
+                lists.put(name, AnswerReader.list(in, name, () -> body(in)));
             }
-            return answer;
+            return known;
         });
-        return list instanceof Provider.InDoubt(String error) ? new Provider.Unusable(error) : list;
-    }
-
-    private Answer verdicts(JsonScanner in) {
-        in.expect('[');
-        List<Verdict> verdicts = new ArrayList<>();
-        int bytes = 0;
-        for (boolean first = true; in.hasEntry(']', first); first = false) {
-            Body body = body(in);
-            if (body.key == null || body.result == null) {
-                throw new JsonScanner.Malformed();
-            }
-            if (answer(body) instanceof Provider.Decided(Verdict verdict)) {
-                verdicts.add(verdict.toBuilder()
-                        .setKey(body.key)
-                        .setOperation(Objects.requireNonNullElse(body.operation, ""))
-                        .build());
-                bytes += verdicts.getLast().getSerializedSize();
-                if (bytes > MOST_LIST_BYTES) {
-                    throw new TooLarge("list of verdicts", MOST_LIST_BYTES);
-                }
-            }
+        List<Verdict> verdicts = required(lists.get("verdicts"), "verdicts").stream()
+                .flatMap(body -> verdictIn(body).stream().map(verdict -> ofCall(body, verdict)))
+                .toList();
+        if (verdicts.stream().mapToInt(Verdict::getSerializedSize).sum() > MOST_LIST_BYTES) {
+            throw tooLarge("list of verdicts", MOST_LIST_BYTES);
         }
-        return new Provider.Listed(verdicts);
+        List<Verdict> unanswered = Stream.ofNullable(lists.get("unanswered"))
+                .flatMap(List::stream)
+                .map(Verdicts::unanswered)
+                .toList();
+        return new Provider.Listed(verdicts, unanswered);
     }
 
-    private static Body body(JsonScanner in) {
+    /** Its operation is all that such a call tells, so it must have one. */
+    private static Verdict unanswered(Body body) {
+        required(body.operation, "operation of an unanswered call");
+        return ofCall(body, Verdict.getDefaultInstance());
+    }
+
+    private static Verdict ofCall(Body body, Verdict verdict) {
+        return verdict.toBuilder()
+                .setKey(required(body.key, "key"))
+                .setOperation(requireNonNullElse(body.operation, ""))
+                .setReason(requireNonNullElse(body.reason, ""))
+                .build();
+    }
+
+    private Body body(JsonScanner in) {
         in.expect('{');
         Body body = new Body();
         for (boolean first = true; in.hasEntry('}', first); first = false) {
             String name = in.name();
             switch (name) {
-                case "key" -> body.key = text(in, name);
-                case "operation" -> body.operation = text(in, name);
-                case "result" -> body.result = text(in, name);
-                case "expires_at" -> body.expiresAt = scalar(in);
-                case "tracking_number" -> body.trackingNumber = scalar(in);
-                case "not_executed" -> body.notExecuted = scalar(in);
+                case "key" -> body.key = shortText(in, name);
+                case "operation" -> body.operation = shortText(in, name);
+                case "result" -> body.result = shortText(in, name);
+                case "reason" -> body.reason = shortText(in, name);
+                case "expires_at" -> body.expiresAt = reader.textIfUsable(in, name);
+                case "tracking_number" -> body.trackingNumber = reader.textIfUsable(in, name);
                 default -> in.skipValue();
             }
         }
         return body;
     }
 
-    private static @Nullable String text(JsonScanner in, String name) {
-        String text = scalar(in);
+    private static @Nullable String shortText(JsonScanner in, String name) {
+        String text = AnswerReader.text(in, name);
         if (text != null && isLonger(text, MOST_FIELD_BYTES)) {
-            throw new TooLarge(name, MOST_FIELD_BYTES);
+            throw tooLarge(name, MOST_FIELD_BYTES);
         }
         return text;
     }
 
-    /** A number passes for text, since a tracking number may be one. A list or an object is as good as absent. */
-    private static @Nullable String scalar(JsonScanner in) {
-        int first = in.peek();
-        if (first == '{' || first == '[') {
-            in.skipValue();
-            return null;
-        }
-        String text = first == '"' ? in.string() : in.literal();
-        return first == '"' || !text.equals("null") ? text : null;
+    private static BadField tooLarge(String name, int mostBytes) {
+        return new BadField(name, "is larger than " + mostBytes + " bytes");
     }
 
     /** A character takes at most three bytes, so the usual short text need not be encoded. */
@@ -194,24 +191,23 @@ final class Verdicts {
         return 3 * text.length() > mostBytes && text.getBytes(UTF_8).length > mostBytes;
     }
 
-    private Answer answer(Body body) {
-        if (body.result == null) {
-            return UNREADABLE;
+    private Optional<Verdict> verdictIn(Body body) {
+        String result = required(body.result, "result");
+        if (result.equals("blocked")) {
+            return Optional.empty();
         }
-        if (body.result.equals("blocked")) {
-            return new Provider.Blocked();
-        }
-        Verdict.Builder verdict = Verdict.newBuilder().setResult(body.result);
+        Verdict.Builder verdict = Verdict.newBuilder().setResult(result);
         if (body.trackingNumber != null && isLonger(body.trackingNumber, MOST_TRACKING_BYTES)) {
             // The goods are booked whatever their label says, and a number that was cut short would be a wrong one.
-            warnOnce("a tracking_number is larger than " + MOST_TRACKING_BYTES + " bytes, so its order shows none");
+            reader.warnOnce(
+                    "a tracking_number is larger than " + MOST_TRACKING_BYTES + " bytes, so its order shows none");
         } else if (body.trackingNumber != null) {
             verdict.setReceipt(body.trackingNumber);
         }
         if (body.expiresAt != null) {
             verdict.setExpiresAt(epochMillis(body.expiresAt));
         }
-        return new Provider.Decided(verdict.build());
+        return Optional.of(verdict.build());
     }
 
     /** Zero if it is not a time after 1970. */
@@ -225,28 +221,6 @@ final class Verdicts {
             return e.getNearestDateTime().toInstant().toEpochMilli();
         } catch (DateTimeException e) {
             return 0;
-        }
-    }
-
-    private String warnOnce(String fault) {
-        if (logged.add(fault)) {
-            LOG.warn("A provider breaks its API: {}", fault);
-        }
-        return fault;
-    }
-
-    private static Answer whole(byte[] json, Function<JsonScanner, Answer> reading) {
-        JsonScanner in = new JsonScanner(json);
-        if (!in.isUtf8()) {
-            return UNREADABLE;
-        }
-        try {
-            Answer answer = reading.apply(in);
-            return in.peek() == JsonScanner.END ? answer : UNREADABLE;
-        } catch (TooLarge e) {
-            return new Provider.InDoubt(String.valueOf(e.getMessage()));
-        } catch (JsonScanner.Malformed e) {
-            return UNREADABLE;
         }
     }
 }

@@ -3,14 +3,20 @@ package larkspur.providers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.read.ListAppender;
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import larkspur.events.CallRequest;
+import larkspur.events.Decision;
 import larkspur.events.Operation;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Address;
@@ -19,6 +25,7 @@ import larkspur.events.v1.Line;
 import larkspur.platform.Buckets;
 import larkspur.rules.Call;
 import larkspur.rules.CallKey;
+import larkspur.rules.Fence;
 import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.calls.Provider;
@@ -32,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.slf4j.LoggerFactory;
 
 class HttpProviderTest {
     private static final Origin ORIGIN = new Origin("caller", "position");
@@ -58,8 +66,8 @@ class HttpProviderTest {
     @Test
     void theRegionIsATraitOnlyWhereAGateHasSeveral() {
         List<HttpClient> regions = List.of((_, _, _) -> {}, (_, _, _) -> {});
-        Provider both = new HttpProvider(regions, Duration.ofSeconds(1));
-        Provider one = new HttpProvider(regions, regions.subList(0, 1), Duration.ofSeconds(1));
+        Provider both = new HttpProvider("payment", regions, Duration.ofSeconds(1));
+        Provider one = new HttpProvider("payment", regions, List.of(0), Duration.ofSeconds(1));
 
         Set<Integer> added = new HashSet<>();
         for (int customer = 0; customer < 20; customer++) {
@@ -231,6 +239,98 @@ class HttpProviderTest {
     }
 
     @Test
+    void callsAndClosingsTellTheirOriginAndPlainLookUpsDoNot() {
+        Provider provider = answering(new HttpClient.NotSent("down"));
+        provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        provider.close(ORDER, AUTHORIZE, new Origin("caller", "later"), answers::add);
+        provider.closeAndLookUp(ORDER, AUTHORIZE, new Origin("other", "later"), answers::add);
+        provider.lookUp(ORDER, answers::add);
+        assertThat(sent)
+                .map(request -> request.headers().get("caller") + " "
+                        + request.headers().get("position"))
+                .containsExactly("caller position", "caller later", "other later", "null null");
+    }
+
+    @Test
+    void a412CountsOnlyIfItNamesTheFence() {
+        Fence fence = new Fence(1, 2, 3);
+        answering(response(412, "{'fence':'" + fence + "','not_executed':'k1'}"))
+                .send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(412, "{'fence':null}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(412, "{'fence':'" + fence + "'}")).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        answering(response(412, "{'not_executed':'k1'}")).send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        assertThat(answers)
+                .containsExactly(
+                        new Provider.Fenced(Optional.of(fence), false),
+                        new Provider.Fenced(Optional.empty(), true),
+                        new Provider.Fenced(Optional.of(fence), false),
+                        new Provider.InDoubt("/v1/authorize was answered 412, but the answer's fence is missing"));
+    }
+
+    @Test
+    void aNoteTellsItsReasonAndTheDigestOfTheClientsKey() {
+        CallRequest note = CallRequest.toNote(Decision.CANCELLED, ByteString.fromHex("0aff"), false);
+        answering(new HttpClient.NotSent("down")).send(ORDER, call(Operation.VOID, note), ORIGIN, answers::add);
+        assertThat(new String(sent.getFirst().body(), UTF_8).replace('"', '\''))
+                .endsWith(",'client_key_digest':'0aff','reason':'cancelled'}");
+    }
+
+    @Test
+    void aLookUpListsNotesAndCallsWithoutAVerdict() {
+        answering(response(
+                        200,
+                        "{'verdicts':[{'key':'n','operation':'void','result':'nothing','reason':'dismissed'}],"
+                                + "'unanswered':[{'key':'c','operation':'capture'}]}"))
+                .lookUp(ORDER, answers::add);
+        Verdict.Builder note = Verdict.newBuilder()
+                .setKey("n")
+                .setOperation("void")
+                .setResult("nothing")
+                .setReason("dismissed");
+        Verdict.Builder capture = Verdict.newBuilder().setKey("c").setOperation("capture");
+        assertThat(answers).containsExactly(new Provider.Listed(List.of(note.build()), List.of(capture.build())));
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "92612999998771000123456789 | 92612999998771000123456789 | ",
+                "null | | ",
+                "['A1'] | | a list",
+                "{'id':'A1'} | | an object",
+                "false | | a boolean"
+            })
+    void aTrackingNumberThatIsANumberIsKeptAndAnotherTypeIsNamedInTheLog(String json, String kept, String type) {
+        ListAppender<ILoggingEvent> log = new ListAppender<>();
+        Logger logger = (Logger) LoggerFactory.getLogger(AnswerReader.class);
+        log.start();
+        logger.addAppender(log);
+        answering(response(200, "{'result':'booked','tracking_number':" + json + "}"))
+                .send(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        logger.detachAppender(log);
+
+        assertThat(answers)
+                .containsExactly(new Provider.Decided(Verdict.newBuilder()
+                        .setResult("booked")
+                        .setReceipt(kept == null ? "" : kept)
+                        .build()));
+        assertThat(log.list)
+                .hasSize(type == null ? 0 : 1)
+                .allMatch(line -> line.getFormattedMessage().contains("tracking_number is " + type));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"result", "key", "operation", "reason"})
+    void aNeededFieldOfTheWrongTypeIsNamedInTheError(String field) {
+        String verdict = "{'key':'k1','result':'booked','" + field + "':true}";
+        answering(response(200, "{'verdicts':[" + verdict + "]}")).close(ORDER, AUTHORIZE, ORIGIN, answers::add);
+        assertThat(answers)
+                .containsExactly(new Provider.Unusable("the answer's " + field + " is a boolean instead of a string"));
+    }
+
+    @Test
     void anOversizedListIsNotCutShort() {
         String verdict = "{'key':'k0','result':'declined'}";
         answering(response(200, "{'verdicts':[" + (verdict + ",").repeat(5000) + verdict + "]}"))
@@ -264,12 +364,13 @@ class HttpProviderTest {
                     callback.accept(response(region == 1 ? 200 : 503, "{}"));
                 })
                 .toList();
-        Provider provider = new HttpProvider(regions, regions.subList(0, 3), Duration.ofSeconds(1));
+        Provider provider = new HttpProvider("payment", regions, List.of(0, 1, 2), Duration.ofSeconds(1));
         provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         provider.close(ORDER, AUTHORIZE, ORIGIN, answers::add);
         List<Boolean> pings = new ArrayList<>();
         provider.ping(Operation.AUTHORIZE, pings::add);
-        new HttpProvider(regions, regions.subList(2, 4), Duration.ofSeconds(1)).ping(Operation.AUTHORIZE, pings::add);
+        new HttpProvider("payment", regions, List.of(2, 3), Duration.ofSeconds(1))
+                .ping(Operation.AUTHORIZE, pings::add);
 
         int own = Buckets.shardOf(Buckets.of("c1"), 8);
         assertThat(own).isPositive();
@@ -282,7 +383,7 @@ class HttpProviderTest {
             sent.add(request);
             callback.accept(result);
         };
-        return new HttpProvider(List.of(client), Duration.ofSeconds(1));
+        return new HttpProvider("payment", List.of(client), Duration.ofSeconds(1));
     }
 
     private static HttpResponse response(int status, String body) {

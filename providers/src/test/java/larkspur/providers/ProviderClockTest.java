@@ -101,8 +101,15 @@ class ProviderClockTest {
 
     /** Some proxies give every answer an age, and calls wait until the clock has been checked. */
     @Test
+    void anAnswerWithAnAgeOfZeroChecksIt() {
+        answer(200, Headers.of("age", "0"));
+
+        assertThat(clock.isChecked()).isTrue();
+    }
+
+    @Test
     void theAnswerToALookUpChecksItWhateverItsHeaders() {
-        clock.watch(answering(200, Headers.of("age", "0")))
+        clock.watch(answering(200, Headers.of("age", "5")))
                 .send(HttpRequest.post("/v1/lookup", Headers.NONE, new byte[0]), Duration.ofSeconds(1), _ -> {});
 
         assertThat(clock.isChecked()).isTrue();

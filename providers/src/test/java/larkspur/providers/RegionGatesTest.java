@@ -23,6 +23,7 @@ class RegionGatesTest {
                 .<HttpClient>mapToObj(region -> (_, _, _) -> checked.add(region))
                 .toList();
         RegionGates gates = new RegionGates(
+                "payment",
                 regions,
                 5,
                 Duration.ofSeconds(1),

@@ -47,7 +47,8 @@ public final class Http2Client implements HttpClient, AutoCloseable {
     private long waitingBytes;
     private long nextWarningNanos;
     private boolean closed;
-    private @Nullable Runnable beforeFirstPost;
+    private int openCalls;
+    private boolean closesWhenIdle;
 
     /** May be made on any thread. A path in the URL goes before each request's. */
     public Http2Client(NettyLoop loop, URI baseUrl) {
@@ -104,6 +105,7 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         }
         Call call = new Call(loop.nanoTime() + timeout.toNanos(), callback);
         call.waitIn(waiting, request);
+        openCalls++;
         waitingCount++;
         call.heldBytes = bytes;
         waitingBytes += bytes;
@@ -116,20 +118,27 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         return pool.concurrency();
     }
 
-    /** Sets what runs when a POST is first about to be written. Until then this client has changed nothing at the server. */
-    public void beforeFirstPost(Runnable listener) {
-        beforeFirstPost = listener;
+    /** Closes the client as soon as it has no open call. Call it on the loop. */
+    public void closeWhenIdle() {
+        closesWhenIdle = true;
+        if (openCalls == 0) {
+            loop.execute(this::closeOnLoop);
+        }
     }
 
     /** Fails every open call. Call it from any thread, before closing the loop. */
     @Override
     public void close() {
         loop.call(() -> {
-            closed = true;
-            failWaiting(CLOSED);
-            pool.abortAll("the client was closed");
+            closeOnLoop();
             return this;
         });
+    }
+
+    private void closeOnLoop() {
+        closed = true;
+        failWaiting(CLOSED);
+        pool.abortAll("the client was closed");
     }
 
     boolean isClosed() {
@@ -146,10 +155,6 @@ public final class Http2Client implements HttpClient, AutoCloseable {
             Call call = waiting.first();
             HttpRequest request = endWait(call);
             if (call.deadlineNanos - loop.nanoTime() > 0) {
-                if (beforeFirstPost != null && request.method().equals("POST")) {
-                    beforeFirstPost.run();
-                    beforeFirstPost = null;
-                }
                 connection.start(call, request);
             } else {
                 call.timed.remove();
@@ -170,6 +175,9 @@ public final class Http2Client implements HttpClient, AutoCloseable {
         call.timed.remove();
         answers.release(call);
         loop.guard(() -> call.callback.accept(result));
+        if (--openCalls == 0 && closesWhenIdle) {
+            closeWhenIdle();
+        }
     }
 
     void failWaiting(NotSent failure) {

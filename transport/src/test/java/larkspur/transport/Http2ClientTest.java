@@ -2,12 +2,14 @@ package larkspur.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -125,19 +127,23 @@ class Http2ClientTest {
     }
 
     @Test
-    void aPostThatNeverLeftIsNotTheFirst() {
-        HttpRequest post = HttpRequest.post("/", Headers.NONE, new byte[1]);
-        HttpServer server = rig.serve(Rig::echo);
-        Http2Client client = new Http2Client(rig.loop, Rig.url(server));
-        AtomicInteger told = new AtomicInteger();
-        client.beforeFirstPost(told::incrementAndGet);
+    void closingWhenIdleWaitsForOpenCallsAndThenEndsTheConnection() throws IOException {
+        try (ServerSocket listener = Rig.listen()) {
+            Http2Client client = new Http2Client(rig.loop, Rig.url(listener.getLocalPort()));
+            var open = send(client, GET);
+            try (Socket socket = listener.accept()) {
+                Frames server = Frames.greet(socket, 100);
+                int stream = server.await(Frames.HEADERS);
+                rig.loop.execute(client::closeWhenIdle);
+                assertThat(rig.loop.call(client::isClosed)).isFalse();
+                server.write(Frames.HEADERS, Frames.WHOLE_REQUEST, stream, Frames.STATUS_200);
+                server.flush();
 
-        assertThat(send(client, GET).join()).isInstanceOf(HttpResponse.class);
-        assertThat(rig.send(client, post, Duration.ZERO).join()).isInstanceOf(NotSent.class);
-        assertThat(told).hasValue(0);
-        send(client, post).join();
-        send(client, post).join();
-        assertThat(told).hasValue(1);
+                assertThat(open.join()).isInstanceOf(HttpResponse.class);
+                assertThatThrownBy(socket.getInputStream()::readAllBytes).isInstanceOf(SocketException.class);
+                assertThat(send(client, GET).join()).isEqualTo(new NotSent("the client is closed"));
+            }
+        }
     }
 
     @Test

@@ -168,7 +168,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
 
     /** Takes the other providers' answer, and asks the call's own. */
     private void lookUpOwn(Answer elsewhere) {
-        if (!(elsewhere instanceof Provider.Listed(List<Verdict> others)) || !store.isCurrent()) {
+        if (!(elsewhere instanceof Provider.Listed(List<Verdict> others, List<Verdict> _)) || !store.isCurrent()) {
             count(elsewhere);
             leave(
                     Result.UNUSED,
@@ -187,7 +187,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         permit.countLookup();
         permit.sent();
         outlet.provider().closeAndLookUp(task.subject, task.call, dispatcher.fences.originOf(task.subject), answer -> {
-            if (!(answer instanceof Provider.Listed(List<Verdict> own))) {
+            if (!(answer instanceof Provider.Listed(List<Verdict> own, List<Verdict> _))) {
                 end(answer, true);
             } else if (store.isCurrent() && store.backpressure().hasRoom()) {
                 reconcile(Stream.concat(others.stream(), own.stream()).toList());

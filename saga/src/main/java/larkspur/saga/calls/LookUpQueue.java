@@ -131,7 +131,7 @@ public final class LookUpQueue {
                 return;
             }
             lastFailed = CallAttempt.resultOf(answer) == Gate.Result.FAILED;
-            if (answer instanceof Provider.Listed(List<Verdict> verdicts)) {
+            if (answer instanceof Provider.Listed(List<Verdict> verdicts, List<Verdict> _)) {
                 store.backpressure().whenRoom(() -> {
                     subjects.remove(wanted.subject());
                     failing.remove(wanted.subject());

@@ -48,8 +48,17 @@ public interface Provider {
     /** The provider's yes or no. */
     record Decided(Verdict verdict) implements Answer {}
 
-    /** A subject's verdicts, in the order of their execution. */
-    record Listed(List<Verdict> verdicts) implements Answer {}
+    /**
+     * A subject's calls.
+     *
+     * @param verdicts in the order of their execution
+     * @param unanswered the calls that the provider has heard and has no verdict for, closed or not. Their results are empty
+     */
+    record Listed(List<Verdict> verdicts, List<Verdict> unanswered) implements Answer {
+        public Listed(List<Verdict> verdicts) {
+            this(verdicts, List.of());
+        }
+    }
 
     /**
      * Nothing has executed under the key, and nothing will.
