@@ -5,7 +5,6 @@ import java.util.Locale;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import larkspur.events.v1.Reason;
-import larkspur.intake.v1.Charge;
 import larkspur.transport.BodyBytes;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpResponse;
@@ -73,7 +72,6 @@ final class Json {
     }
 
     static String name(Enum<?> constant) {
-        // Two enums of one schema can't share a constant's name.
-        return constant == Charge.CHARGE_UNKNOWN ? "unknown" : constant.name().toLowerCase(Locale.ROOT);
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 }

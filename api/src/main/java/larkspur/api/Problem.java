@@ -110,16 +110,14 @@ final class Problem extends RuntimeException {
             case STALE_TOKEN ->
                 new Problem(409, "stale_token", "Send the order again with the Fencing-Token of this answer.");
             case NOT_STUCK -> new Problem(409, "not_stuck", "Only a stuck order can be cancelled.");
-            case TURNED_DOWN ->
+            case NOT_NOTED ->
+                unavailable(
+                        "The order has been cancelled or dismissed, but no provider has taken a note of that yet. It takes effect once one has. Ask again later.");
+            case CAPTURE_NOT_FAILED ->
                 new Problem(
                         409,
-                        "turned_down",
-                        "A provider has turned the order down, and a restore may have forgotten that it was rejected. Replay it to end it.");
-            case BOOKED ->
-                new Problem(
-                        409,
-                        "booked",
-                        "The shipment is booked, and a restore may have forgotten that the order was confirmed. Replay it to end it.");
+                        "capture_not_failed",
+                        "Only a confirmed order whose capture has failed takes a new payment token.");
             case RESTORED_ALONE ->
                 unavailable(
                         "One service of its shard was restored from a backup without the others, so no new order could finish.");

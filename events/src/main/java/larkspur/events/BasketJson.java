@@ -7,6 +7,7 @@ import larkspur.events.PackedBasket.Text;
 
 /** Writes the parts of an encoded basket as JSON values, in the one form that customers and providers both see. For one thread. */
 public final class BasketJson {
+    private static final byte[] NULL = fragment("null");
     private static final byte[] SKU = fragment("{'sku':");
     private static final byte[] QUANTITY = fragment(",'quantity':");
     private static final byte[] UNIT_PRICE = fragment(",'unit_price':");
@@ -67,6 +68,11 @@ public final class BasketJson {
     }
 
     public void address() {
+        if (basket.lines() == 0) {
+            // A restore has lost the basket.
+            json.raw(NULL);
+            return;
+        }
         for (AddressPart part : ADDRESS) {
             if (!part.optional() || basket.has(part.text())) {
                 json.raw(part.before());

@@ -3,6 +3,7 @@ package larkspur.events;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import larkspur.events.v1.ProviderRequest;
 import larkspur.rules.Bytes;
 import larkspur.rules.Call;
@@ -78,14 +79,14 @@ public enum CallFormat implements Call.Format {
 
     @Override
     public Call salvage(Call.Operation operation, StoredCall stored) {
+        CallKey key = keyOf(stored, operation);
+        // A note's answer must never pass for that of a real undo.
+        Optional<CallRequest> note =
+                Decision.notedUnder(key).map(decision -> CallRequest.toNote(decision, ByteString.EMPTY, true));
+        CallRequest request = note.orElseGet(() -> CallRequest.lost((Operation) operation));
+        // With a deadline that has passed, the key is closed and nothing is sent.
         return new Call(
-                operation,
-                CallRequest.lost((Operation) operation),
-                keyOf(stored, operation),
-                stored.getReplay(),
-                Call.Doubt.SENT,
-                0,
-                0);
+                operation, request, key, stored.getReplay(), Call.Doubt.SENT, 0, note.isPresent() ? 0 : Holds.GONE);
     }
 
     private static Call.Doubt doubtOf(StoredCall stored) {
@@ -112,7 +113,7 @@ public enum CallFormat implements Call.Format {
                 .setReason(request.reason() == null ? "" : request.reason().word())
                 .setMayBeBooked(request.mayBeBooked())
                 .setHoldExpiresAt(request.holdExpiresAt())
-                .setRenewedIn(request.renewedIn());
+                .setRenews(request.renews());
         CallKey of = request.of();
         if (of == null) {
             stored.setBasket(subject.body());
@@ -133,7 +134,7 @@ public enum CallFormat implements Call.Format {
                 stored.getKeyDigest(),
                 Decision.of(stored.getReason()).orElse(null),
                 stored.getHoldExpiresAt(),
-                stored.getRenewedIn(),
+                stored.getRenews(),
                 stored.getMayBeBooked());
     }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param keyDigest names the client's idempotency key on an order's first call and on notes, so that a lost order gets its key back
  * @param reason the decision that this undo is a note of
  * @param holdExpiresAt when the hold expires on which goods are reserved or booked, or 0 for never. It is not sent
- * @param renewedIn if this authorization replaces an earlier one, the store's incarnation in which that was asked for
+ * @param renews this authorization replaces an earlier one. It is not sent
  * @param mayBeBooked a booking may have been asked for. It is not sent
  */
 public record CallRequest(
@@ -26,11 +26,13 @@ public record CallRequest(
         ByteString keyDigest,
         @Nullable Decision reason,
         long holdExpiresAt,
-        int renewedIn,
+        boolean renews,
         boolean mayBeBooked)
         implements Call.Request {
     /** No forward call ever has this key, so an undo of it changes nothing. */
     private static final CallKey UNUSED = CallKey.firstOf(0, "unused");
+
+    private static final CallKey LOST = new CallKey(0, "lost");
 
     public static CallRequest in(Call call) {
         return (CallRequest) call.request();
@@ -41,11 +43,11 @@ public record CallRequest(
     }
 
     public static CallRequest toPay(long amount, String currency, String paymentToken, ByteString keyDigest) {
-        return new CallRequest(amount, currency, paymentToken, null, keyDigest, null, 0, 0, false);
+        return new CallRequest(amount, currency, paymentToken, null, keyDigest, null, 0, false, false);
     }
 
     public static CallRequest onHoldUntil(long holdExpiresAt) {
-        return new CallRequest(0, "", "", null, ByteString.EMPTY, null, holdExpiresAt, 0, false);
+        return new CallRequest(0, "", "", null, ByteString.EMPTY, null, holdExpiresAt, false, false);
     }
 
     public static CallRequest toUndo(CallKey of) {
@@ -53,16 +55,16 @@ public record CallRequest(
     }
 
     public static CallRequest toUndo(CallKey of, boolean mayBeBooked) {
-        return new CallRequest(0, "", "", of, ByteString.EMPTY, null, 0, 0, mayBeBooked);
+        return new CallRequest(0, "", "", of, ByteString.EMPTY, null, 0, false, mayBeBooked);
     }
 
     public static CallRequest toNote(Decision decision, ByteString keyDigest, boolean mayBeBooked) {
-        return new CallRequest(0, "", "", UNUSED, keyDigest, decision, 0, 0, mayBeBooked);
+        return new CallRequest(0, "", "", UNUSED, keyDigest, decision, 0, false, mayBeBooked);
     }
 
-    /** Stands in for a request that has been lost. A look-up supplies the hold's expiry, and what a follow-up is aimed at. */
-    public static CallRequest lost(Operation operation) {
-        return operation == operation.forward() ? onHoldUntil(0) : toUndo(CallKey.after(0));
+    /** Stands in for a request that has been lost. Nobody knows how long its hold lasts, so that counts as gone. */
+    static CallRequest lost(Operation operation) {
+        return operation == operation.forward() ? onHoldUntil(Holds.GONE) : toUndo(LOST);
     }
 
     /** Whether it has all that the operation must tell its provider. */
@@ -71,7 +73,7 @@ public record CallRequest(
             case AUTHORIZE -> !paymentToken.isEmpty();
             case CAPTURE -> !currency.isEmpty();
             case RESERVE, BOOK -> !order.body().isEmpty();
-            case VOID, RELEASE, UNBOOK -> true;
+            case VOID, RELEASE, UNBOOK -> of != null && !of.given().equals(LOST.given());
         };
     }
 
@@ -91,22 +93,22 @@ public record CallRequest(
                 old ? ByteString.EMPTY : record.bytes(),
                 old ? null : Decision.of(record.text()).orElse(null),
                 record.number(),
-                record.count(),
+                record.flag(),
                 !old && record.flag());
     }
 
     public CallRequest aimedAt(CallKey key) {
         return new CallRequest(
-                amount, currency, paymentToken, key, keyDigest, reason, holdExpiresAt, renewedIn, mayBeBooked);
+                amount, currency, paymentToken, key, keyDigest, reason, holdExpiresAt, renews, mayBeBooked);
     }
 
     public CallRequest withHoldUntil(long expiresAt) {
-        return new CallRequest(
-                amount, currency, paymentToken, of, keyDigest, reason, expiresAt, renewedIn, mayBeBooked);
+        return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, expiresAt, renews, mayBeBooked);
     }
 
-    public CallRequest renewingIn(int incarnation) {
-        return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, holdExpiresAt, incarnation, true);
+    /** Only an order that has got as far as the warehouse has its hold renewed. */
+    public CallRequest renewing() {
+        return new CallRequest(amount, currency, paymentToken, of, keyDigest, reason, holdExpiresAt, true, true);
     }
 
     public void write(RecordWriter record) {
@@ -115,6 +117,6 @@ public record CallRequest(
             of.write(record);
         }
         record.bytes(keyDigest).text(reason == null ? "" : reason.word());
-        record.number(holdExpiresAt).number(renewedIn).flag(mayBeBooked);
+        record.number(holdExpiresAt).flag(renews).flag(mayBeBooked);
     }
 }

@@ -3,6 +3,7 @@ package larkspur.events;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
+import larkspur.rules.CallKey;
 
 /**
  * What somebody has decided about an order, and no call's verdict would show. It must outlast a restore, so a provider takes a note of
@@ -18,6 +19,17 @@ public enum Decision {
     /** The decision that a reason names, if any. */
     public static Optional<Decision> of(String word) {
         return Stream.of(values()).filter(each -> each.word.equals(word)).findFirst();
+    }
+
+    static Optional<Decision> notedUnder(CallKey key) {
+        return Stream.of(values())
+                .filter(each -> key.series().contains(each.word))
+                .findFirst();
+    }
+
+    /** The first key of a note. The number tells one order's notes apart. */
+    public CallKey noteKey(long timeline, long number) {
+        return CallKey.firstOf(timeline, word + number);
     }
 
     /** As it is sent and stored. */

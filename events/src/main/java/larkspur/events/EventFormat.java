@@ -1,11 +1,13 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderPlaced;
@@ -34,9 +36,13 @@ import larkspur.rules.v1.OutageClock;
 
 /** An event as it is stored or sent to another group. Those that start a step then carry the basket. */
 final class EventFormat {
+    /** Release 0.3.0's guess that an order had been cancelled. The upgrade's recovery finds that out for itself. */
+    static final int RETIRED_TYPE = 21;
+
     private EventFormat() {}
 
-    static Event encode(OrderEvent event, ByteString basket) {
+    static Event encode(OrderEvent event, Subject subject) {
+        ByteString basket = subject.body();
         Event.Builder out = Event.newBuilder();
         // Asking for a field's builder is what selects the kind.
         var _ = switch (event) {
@@ -49,13 +55,17 @@ final class EventFormat {
                         .setKeyDigest(keyDigest);
             case OrderConfirmed(long total, String currency) ->
                 out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
-            case OrderCancelled(boolean declined) ->
-                out.getOrderCancelledBuilder().setDeclined(declined);
-            case Replayed replayed -> encode(replayed, out);
+            case OrderCancelled _ -> out.getOrderCancelledBuilder();
+            case NoteWanted(Decision decision, long number, ByteString keyDigest, boolean mayBeBooked) ->
+                out.getNoteWantedBuilder()
+                        .setDecision(decision.word())
+                        .setNumber(number)
+                        .setKeyDigest(keyDigest)
+                        .setMayBeBooked(mayBeBooked);
+            case Replayed replayed -> encode(replayed, subject, out);
             case PaymentAuthorized(long expiresAt) ->
                 out.getPaymentAuthorizedBuilder().setBasket(basket).setHoldExpiresAt(expiresAt);
-            case PaymentDeclined(boolean neverHeld) ->
-                out.getPaymentDeclinedBuilder().setNeverHeld(neverHeld);
+            case PaymentDeclined _ -> out.getPaymentDeclinedBuilder();
             case PaymentCaptured _ -> out.getPaymentCapturedBuilder();
             case HoldReleased _ -> out.getHoldReleasedBuilder();
             case HoldRenewed(long expiresAt) -> out.getHoldRenewedBuilder().setHoldExpiresAt(expiresAt);
@@ -65,33 +75,29 @@ final class EventFormat {
             case ShipmentBooked(String tracking, long expiresAt) ->
                 out.getShipmentBookedBuilder().setTrackingNumber(tracking).setHoldExpiresAt(expiresAt);
             case Undeliverable _ -> out.getUndeliverableBuilder();
-            case ShipmentCancelled(boolean declined) ->
-                out.getShipmentCancelledBuilder().setDeclined(declined);
-            case StepDelayed(Step step, long failing, long next, boolean atPayment) ->
+            case ShipmentCancelled _ -> out.getShipmentCancelledBuilder();
+            case StepDelayed(Step step, long failing, long next) ->
                 out.getStepDelayedBuilder()
-                        .setAtPayment(atPayment)
                         .setStep(step)
                         .setFailingMillis(failing)
                         .setNextAttemptAt(next);
-            case StepParked(Step step, Reason reason, String error, boolean clean, int nextTry, boolean holdVoided) ->
+            case StepParked(Step step, Reason reason, String error, boolean clean) ->
                 out.getStepParkedBuilder()
                         .setStep(step)
                         .setReason(reason)
                         .setError(error)
-                        .setClean(clean)
-                        .setNextTry(nextTry)
-                        .setHoldVoided(holdVoided);
+                        .setClean(clean);
+
             case FollowUpParked(Step step, Reason reason, String error) ->
                 out.getFollowUpParkedBuilder().setStep(step).setReason(reason).setError(error);
-            case FoundCalledOff(boolean declined) ->
-                out.getFoundCalledOffBuilder().setDeclined(declined);
+            case Noted(Decision decision) -> out.getNotedBuilder().setDecision(decision.word());
             case OutageTicked(Step step, OutageClock clock) ->
                 out.getOutageTickedBuilder().setStep(step).setClock(clock);
         };
         return out.build();
     }
 
-    private static Object encode(Replayed replayed, Event.Builder out) {
+    private static Object encode(Replayed replayed, Subject subject, Event.Builder out) {
         var fields = switch (replayed.step()) {
             case PAYMENT -> out.getPaymentReplayedBuilder();
             case STOCK -> out.getStockReplayedBuilder();
@@ -99,9 +105,11 @@ final class EventFormat {
             case DONE, UNRECOGNIZED -> throw new IllegalArgumentException("intake sends itself no events");
         };
         replayed.holdExpiresAt().ifPresent(fields::setHoldExpiresAt);
+        replayed.authorization()
+                .ifPresent(request ->
+                        fields.setAuthorization(CallFormat.storeRequest(subject, Operation.AUTHORIZE, request)));
         return fields.setResume(replayed.resumes())
                 .setRenewHold(replayed.renews())
-                .setRetrace(replayed.scope() == Scope.RETRACE_RENEWAL)
                 .setDismiss(replayed.scope() == Scope.DISMISS);
     }
 
@@ -125,13 +133,19 @@ final class EventFormat {
                 new OrderConfirmed(
                         in.getOrderConfirmed().getTotal(),
                         in.getOrderConfirmed().getCurrency());
-            case ORDER_CANCELLED -> new OrderCancelled(in.getOrderCancelled().getDeclined());
-            case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed());
-            case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed());
-            case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed());
+            case ORDER_CANCELLED -> new OrderCancelled();
+            case NOTE_WANTED ->
+                new NoteWanted(
+                        decision(in.getNoteWanted().getDecision()),
+                        in.getNoteWanted().getNumber(),
+                        in.getNoteWanted().getKeyDigest(),
+                        in.getNoteWanted().getMayBeBooked());
+            case PAYMENT_REPLAYED -> replayed(Step.PAYMENT, in.getPaymentReplayed(), subject);
+            case STOCK_REPLAYED -> replayed(Step.STOCK, in.getStockReplayed(), subject);
+            case SHIPPING_REPLAYED -> replayed(Step.SHIPPING, in.getShippingReplayed(), subject);
             case PAYMENT_AUTHORIZED ->
                 new PaymentAuthorized(in.getPaymentAuthorized().getHoldExpiresAt());
-            case PAYMENT_DECLINED -> new PaymentDeclined(in.getPaymentDeclined().getNeverHeld());
+            case PAYMENT_DECLINED -> new PaymentDeclined();
             case PAYMENT_CAPTURED -> new PaymentCaptured();
             case HOLD_RELEASED -> new HoldReleased();
             case HOLD_RENEWED -> new HoldRenewed(in.getHoldRenewed().getHoldExpiresAt());
@@ -142,24 +156,16 @@ final class EventFormat {
                         in.getShipmentBooked().getTrackingNumber(),
                         in.getShipmentBooked().getHoldExpiresAt());
             case UNDELIVERABLE -> new Undeliverable();
-            case SHIPMENT_CANCELLED ->
-                new ShipmentCancelled(in.getShipmentCancelled().getDeclined());
+            case SHIPMENT_CANCELLED -> new ShipmentCancelled();
             case STEP_DELAYED ->
                 new StepDelayed(
                         in.getStepDelayed().getStep(),
                         in.getStepDelayed().getFailingMillis(),
-                        in.getStepDelayed().getNextAttemptAt(),
-                        in.getStepDelayed().getAtPayment());
+                        in.getStepDelayed().getNextAttemptAt());
             case STEP_PARKED ->
-                new StepParked(
-                        parked.getStep(),
-                        parked.getReason(),
-                        parked.getError(),
-                        parked.getClean(),
-                        parked.getNextTry(),
-                        parked.getHoldVoided());
+                new StepParked(parked.getStep(), parked.getReason(), parked.getError(), parked.getClean());
             case FOLLOW_UP_PARKED -> new FollowUpParked(parked.getStep(), parked.getReason(), parked.getError());
-            case FOUND_CALLED_OFF -> new FoundCalledOff(in.getFoundCalledOff().getDeclined());
+            case NOTED -> new Noted(decision(in.getNoted().getDecision()));
             case OUTAGE_TICKED ->
                 new OutageTicked(
                         in.getOutageTicked().getStep(), in.getOutageTicked().getClock());
@@ -167,13 +173,20 @@ final class EventFormat {
         };
     }
 
-    private static Replayed replayed(Step step, larkspur.events.v1.Replayed in) {
-        Scope renewing = in.getRetrace() ? Scope.RETRACE_RENEWAL : Scope.RENEW_HOLD;
-        Scope resuming = in.getRenewHold() ? renewing : Scope.RESUME;
+    private static Decision decision(String word) {
+        return Decision.of(word)
+                .orElseThrow(() -> new UnreadableException("a decision that this version doesn't know: " + word));
+    }
+
+    private static Replayed replayed(Step step, larkspur.events.v1.Replayed in, Subject subject) {
+        Scope resuming = in.getRenewHold() ? Scope.RENEW_HOLD : Scope.RESUME;
         Scope other = in.getDismiss() ? Scope.DISMISS : Scope.FOLLOW_UPS;
         return new Replayed(
                 step,
                 in.getResume() ? resuming : other,
-                in.hasHoldExpiresAt() ? OptionalLong.of(in.getHoldExpiresAt()) : OptionalLong.empty());
+                in.hasHoldExpiresAt() ? OptionalLong.of(in.getHoldExpiresAt()) : OptionalLong.empty(),
+                in.hasAuthorization()
+                        ? Optional.of(CallFormat.loadRequest(subject, in.getAuthorization()))
+                        : Optional.empty());
     }
 }

@@ -6,9 +6,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderPlaced;
@@ -23,6 +24,7 @@ import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
 import larkspur.events.OrderEvent.StockReserved;
 import larkspur.events.OrderEvent.Undeliverable;
+import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.rules.Message;
 
@@ -45,7 +47,8 @@ public final class Events {
             Map.entry(StepDelayed.class, KindCase.STEP_DELAYED),
             Map.entry(StepParked.class, KindCase.STEP_PARKED),
             Map.entry(FollowUpParked.class, KindCase.FOLLOW_UP_PARKED),
-            Map.entry(FoundCalledOff.class, KindCase.FOUND_CALLED_OFF),
+            Map.entry(NoteWanted.class, KindCase.NOTE_WANTED),
+            Map.entry(Noted.class, KindCase.NOTED),
             Map.entry(OutageTicked.class, KindCase.OUTAGE_TICKED));
 
     private Events() {}
@@ -57,6 +60,16 @@ public final class Events {
 
     public static Set<Integer> typesOf(Collection<Class<? extends OrderEvent>> events) {
         return events.stream().map(Events::typeOf).collect(Collectors.toUnmodifiableSet());
+    }
+
+    /**
+     * For {@link larkspur.rules.Service#onParked}. A wish is never withdrawn, and no replay is taken while it waits. So the events of its
+     * note are never parked, and are tried until they succeed.
+     */
+    public static void refuseToParkNote(Message event) {
+        if (event.type() == Event.NOTE_WANTED_FIELD_NUMBER || event.type() == Event.NOTED_FIELD_NUMBER) {
+            throw new IllegalStateException("an event about a note is tried again, and never parked");
+        }
     }
 
     /** Throws {@link UnreadableException} if it came in an envelope and can't be decoded. */

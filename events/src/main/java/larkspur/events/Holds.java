@@ -3,7 +3,6 @@ package larkspur.events;
 import java.time.Duration;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.PaymentAuthorized;
-import larkspur.events.v1.Reason;
 import larkspur.events.v1.StockReserved;
 import larkspur.rules.v1.Envelope;
 
@@ -13,8 +12,7 @@ public final class Holds {
     public static final long GONE = 1;
 
     /** The error of a dead letter. */
-    public static final String FOUND_VOIDED =
-            "the hold was voided after the copy that the nodes were restored from, perhaps by a cancellation; a replay authorizes again";
+    public static final String EXPIRED = "the hold on the card has expired or is about to; a replay authorizes again";
 
     /** A booking and a capture must fit into the margin. At a healthy provider's slowest they take half of this. */
     private static final Duration LEAST_MARGIN = Duration.ofSeconds(3);
@@ -26,18 +24,6 @@ public final class Holds {
 
     public static boolean hasExpired(long expiresAt, long now) {
         return expiresAt != 0 && expiresAt <= now;
-    }
-
-    /** Why an order can't go on with a hold that has this expiry. */
-    public static Reason reasonToPark(long expiresAt) {
-        return expiresAt == GONE ? Reason.PROCESSING_ERROR : Reason.HOLD_EXPIRED;
-    }
-
-    /** The same for its dead letter. */
-    public static String errorToPark(long expiresAt) {
-        return expiresAt == GONE
-                ? FOUND_VOIDED
-                : "the hold on the card has expired or is about to; a replay authorizes again";
     }
 
     /** Whether a replay had better begin with a new hold. */
@@ -52,6 +38,11 @@ public final class Holds {
     public static long deadline(long expiresAt, long now) {
         long margin = Math.clamp((expiresAt - now) / 10, LEAST_MARGIN.toMillis(), MOST_MARGIN.toMillis());
         return expiresAt == 0 ? 0 : Math.max(GONE, expiresAt - margin);
+    }
+
+    /** The same for a node that doesn't know the provider's time yet, and so leaves the least margin. */
+    public static long latestDeadline(long expiresAt) {
+        return deadline(expiresAt, expiresAt);
     }
 
     /** Gives an event that starts a warehouse step another expiry. A field that is encoded again overrides the first. */

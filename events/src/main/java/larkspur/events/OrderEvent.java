@@ -1,6 +1,7 @@
 package larkspur.events;
 
 import com.google.protobuf.ByteString;
+import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
@@ -19,10 +20,28 @@ public sealed interface OrderEvent extends Message.Payload {
     record OrderConfirmed(long total, String currency) implements OrderEvent {}
 
     /** An operator has cancelled it, or its card was declined in a replay. */
-    record OrderCancelled(boolean declined) implements OrderEvent {}
+    record OrderCancelled() implements OrderEvent {}
 
-    /** An operator has replayed what this step parked. The expiry is that of the order's hold, if intake knows it. */
-    record Replayed(Step step, Scope scope, OptionalLong holdExpiresAt) implements OrderEvent {
+    /**
+     * Somebody has made a decision about the order, which is carried out once a provider has a note of it.
+     *
+     * @param number tells the order's notes apart
+     */
+    record NoteWanted(Decision decision, long number, ByteString keyDigest, boolean mayBeBooked)
+            implements OrderEvent {}
+
+    /**
+     * An operator has replayed what this step parked.
+     *
+     * @param holdExpiresAt that of the order's hold, if intake knows it
+     * @param authorization what payment authorizes with from now on, if the operator has given a new payment token
+     */
+    record Replayed(Step step, Scope scope, OptionalLong holdExpiresAt, Optional<CallRequest> authorization)
+            implements OrderEvent {
+        public Replayed(Step step, Scope scope, OptionalLong holdExpiresAt) {
+            this(step, scope, holdExpiresAt, Optional.empty());
+        }
+
         /** What the step is to do. */
         public enum Scope {
             /** Send again the captures and undos that were refused. */
@@ -31,8 +50,6 @@ public sealed interface OrderEvent extends Message.Payload {
             RESUME,
             /** Resume it with a new hold. */
             RENEW_HOLD,
-            /** The same, but no operator has asked: the providers show that hold already, and a restore has forgotten it. */
-            RETRACE_RENEWAL,
             /** Forget the captures and undos that were refused. */
             DISMISS
         }
@@ -42,7 +59,7 @@ public sealed interface OrderEvent extends Message.Payload {
         }
 
         public boolean renews() {
-            return scope == Scope.RENEW_HOLD || scope == Scope.RETRACE_RENEWAL;
+            return scope == Scope.RENEW_HOLD;
         }
 
         @Override
@@ -54,8 +71,7 @@ public sealed interface OrderEvent extends Message.Payload {
     // From payment.
     record PaymentAuthorized(long holdExpiresAt) implements OrderEvent {}
 
-    /** It is {@code neverHeld} if payment's provider has shown, since the last cold start, that the order had no hold. */
-    record PaymentDeclined(boolean neverHeld) implements OrderEvent {}
+    record PaymentDeclined() implements OrderEvent {}
 
     record PaymentCaptured() implements OrderEvent {}
 
@@ -76,27 +92,19 @@ public sealed interface OrderEvent extends Message.Payload {
     record Undeliverable() implements OrderEvent {}
 
     /** A cancelled order has no booking, and never will. */
-    record ShipmentCancelled(boolean declined) implements OrderEvent {}
+    record ShipmentCancelled() implements OrderEvent {}
 
     // From any step.
-    /** It is {@code atPayment} if a step of the warehouse's could not look the order up at payment's provider. */
-    record StepDelayed(Step step, long failingMillis, long nextAttemptAt, boolean atPayment) implements OrderEvent {}
+    record StepDelayed(Step step, long failingMillis, long nextAttemptAt) implements OrderEvent {}
 
-    /**
-     * The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later. If its
-     * message is marked to be reconciled, that is so only unless the providers are ahead of the step.
-     *
-     * @param nextTry the count in the first forward key that can have had no effect, or 0 if that is unknown
-     * @param holdVoided the step can't go on because a look-up has shown the order's hold to be voided
-     */
-    record StepParked(Step step, Reason reason, String error, boolean clean, int nextTry, boolean holdVoided)
-            implements OrderEvent {}
+    /** The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later. */
+    record StepParked(Step step, Reason reason, String error, boolean clean) implements OrderEvent {}
 
     /** A capture, an undo or the event that asks for one needs an operator. */
     record FollowUpParked(Step step, Reason reason, String error) implements OrderEvent {}
 
-    /** The providers show that the order was cancelled, or its renewal declined, at a time that the stores have forgotten. */
-    record FoundCalledOff(boolean declined) implements OrderEvent {}
+    /** A provider has a note of the decision. */
+    record Noted(Decision decision) implements OrderEvent {}
 
     /** About no one order. */
     record OutageTicked(Step step, OutageClock clock) implements OrderEvent {}
@@ -108,6 +116,6 @@ public sealed interface OrderEvent extends Message.Payload {
 
     @Override
     default ByteString encode(Subject subject) {
-        return EventFormat.encode(this, subject.body()).toByteString();
+        return EventFormat.encode(this, subject).toByteString();
     }
 }

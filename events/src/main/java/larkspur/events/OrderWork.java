@@ -8,21 +8,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction about one order, and the replay that its work belongs to.
  *
- * @param reconcile whether the providers may be ahead of this work, and so of the events that it publishes
  * @param cause the event that is being handled, if any
  */
 public record OrderWork(
         Transaction tx,
         Subject subject,
         int replay,
-        boolean reconcile,
         @Nullable Message cause) {
-    public OrderWork(Transaction tx, Subject subject, int replay, boolean reconcile) {
-        this(tx, subject, replay, reconcile, null);
+    public OrderWork(Transaction tx, Subject subject, int replay) {
+        this(tx, subject, replay, null);
     }
 
     public static OrderWork on(Transaction tx, Message event) {
-        return new OrderWork(tx, event.subject(), event.replay(), event.reconcile(), event);
+        return new OrderWork(tx, event.subject(), event.replay(), event);
     }
 
     public OrderRef order() {
@@ -30,6 +28,6 @@ public record OrderWork(
     }
 
     public void publish(OrderEvent event) {
-        tx.publish(new Message(subject, replay, reconcile, event));
+        tx.publish(new Message(subject, replay, false, event));
     }
 }

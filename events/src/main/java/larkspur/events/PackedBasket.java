@@ -99,6 +99,11 @@ public final class PackedBasket {
         return "";
     }
 
+    /** False only for an order whose basket a restore has lost. Lines are the first field, so one byte tells. */
+    public static boolean hasLines(ByteString encoded) {
+        return !encoded.isEmpty() && encoded.byteAt(0) == LINES;
+    }
+
     /** The sum of the lines, for which nothing need be copied or kept. */
     public static long total(ByteString encoded) {
         CodedInputStream in = encoded.newCodedInput();

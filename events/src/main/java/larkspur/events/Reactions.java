@@ -41,6 +41,9 @@ public final class Reactions {
     }
 
     public void handle(Transaction tx, Message message) {
+        if (message.type() == EventFormat.RETIRED_TYPE) {
+            return;
+        }
         OrderEvent event = Events.open(message);
         Objects.requireNonNull(handlers.get(message.type()), "no reaction to this event")
                 .accept(OrderWork.on(tx, message), event);

@@ -32,4 +32,9 @@ public final class Steps {
     public static Reason unavailable(Step step) {
         return step == Step.PAYMENT ? Reason.PAYMENT_UNAVAILABLE : Reason.WAREHOUSE_UNAVAILABLE;
     }
+
+    /** Why it waits when the step's calls need something of the other provider, which doesn't answer. */
+    public static Reason unavailableElsewhere(Step step) {
+        return step == Step.PAYMENT ? Reason.WAREHOUSE_UNAVAILABLE : Reason.PAYMENT_UNAVAILABLE;
+    }
 }

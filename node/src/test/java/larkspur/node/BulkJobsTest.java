@@ -114,6 +114,7 @@ class BulkJobsTest {
     private Job finish() {
         for (int step = 0; step < 10; step++) {
             bench.upkeep();
+            bench.takeNotes();
         }
         Job job = bench.ask(start).getJobs().getJobs(0);
         assertThat(job.getState()).isEqualTo(Job.State.FINISHED);

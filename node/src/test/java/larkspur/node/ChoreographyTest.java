@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import larkspur.events.CallRequest;
+import larkspur.events.Decision;
+import larkspur.events.v1.Event;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.intake.v1.Backlog;
 import larkspur.intake.v1.Charge;
@@ -67,6 +70,7 @@ class ChoreographyTest {
         private int bookings;
         private int captures;
         private boolean troubled = true;
+        private boolean noted;
         private Order last;
 
         Run(long seed, boolean holdsExpire) {
@@ -144,7 +148,11 @@ class ChoreographyTest {
         private void deliver(Place place, Envelope event) {
             boolean poison = troubled && !event.getSubject().isEmpty() && chance(0.08);
             story.add(place.service.name() + (poison ? " parks " : " hears ") + KindCase.forNumber(event.getType()));
-            if (poison) {
+            if (poison
+                    && (event.getType() == Event.NOTE_WANTED_FIELD_NUMBER
+                            || event.getType() == Event.NOTED_FIELD_NUMBER)) {
+                place.tryAgainLater(event);
+            } else if (poison) {
                 place.park(event);
             } else {
                 place.hear(event);
@@ -191,7 +199,7 @@ class ChoreographyTest {
                     execute(sent);
                 }
                 step.caller().onAbandoned(step, order, call.withDoubt(inDoubt), "down");
-            } else if (troubled && !call.inDoubt() && chance(0.08)) {
+            } else if (troubled && !call.inDoubt() && !step.caller().insistsOn(call) && chance(0.08)) {
                 step.caller().onInvalid(step, order, call, "400");
             } else {
                 step.caller()
@@ -223,6 +231,7 @@ class ChoreographyTest {
                         yield "captured";
                     }
                     default -> {
+                        noted |= CallRequest.in(call.call()).reason() == Decision.CANCELLED;
                         verdicts.put(of, "a key was used after its undo");
                         live.remove(of);
                         yield "nothing";
@@ -275,6 +284,11 @@ class ChoreographyTest {
             }
             if (now.getCharge() == Charge.CHARGED) {
                 assertThat(captures).isOne();
+            }
+            if (noted) {
+                assertThat(now.getStatus()).isIn(Status.STUCK, Status.CANCELLED);
+            } else {
+                assertThat(now.getStatus()).isNotEqualTo(Status.CANCELLED);
             }
             if (now.getStatus() == Status.STUCK) {
                 assertThat(hasDeadLetters()).isTrue();

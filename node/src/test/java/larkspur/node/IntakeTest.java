@@ -40,18 +40,14 @@ import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Status;
 import larkspur.intake.v1.Verb;
 import larkspur.node.RulesBench.Sent;
-import larkspur.rules.Bytes;
-import larkspur.rules.Service;
 import larkspur.rules.UnreadableException;
 import larkspur.rules.v1.Envelope;
 import larkspur.rules.v1.OutageClock;
 import larkspur.rules.v1.Verdict;
-import larkspur.step.v1.StepRow;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What storefronts and operators are told, with the real steps behind intake. */
 class IntakeTest {
@@ -75,12 +71,12 @@ class IntakeTest {
         bench.payment.answer("authorized");
         bench.stock.answer("reserved");
         bench.shipping.abandon(true);
-        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.decide(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
         bench.deliverAll();
         bench.shipping.refuse("already shipped");
         bench.deliverAll();
 
-        assertThat(bench.ask(Request.newBuilder().setDismiss(RulesBench.nameOf(order)))
+        assertThat(bench.decide(Request.newBuilder().setDismiss(RulesBench.nameOf(order)))
                         .hasOrder())
                 .isTrue();
         bench.stock.answer("released");
@@ -97,7 +93,7 @@ class IntakeTest {
         bench.shipping.answer("undeliverable");
         bench.payment.refuse("400");
         bench.deliverAll();
-        bench.ask(Request.newBuilder().setDismiss(RulesBench.nameOf(order)));
+        bench.decide(Request.newBuilder().setDismiss(RulesBench.nameOf(order)));
         bench.stock.refuse("400");
         bench.deliverAll();
         bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
@@ -112,19 +108,19 @@ class IntakeTest {
     @Test
     void aFinishedOrderKeepsItsVersionThroughADeadLetterThatShowsNothing() {
         Order order = bench.place("key");
-        bench.payment.abandon(false);
-        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
-        bench.deliverAll();
+        bench.payment.answer("authorized");
+        bench.stock.answer("reserved");
+        bench.shipping.answer("undeliverable");
+        bench.payment.answer("voided");
         Order finished = bench.read(order);
-        bench.payment.refuse("400");
+        bench.stock.refuse("400");
         bench.deliverAll();
         bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
-        bench.payment.answer("nothing");
+        bench.stock.answer("released");
 
         assertThat(bench.read(order)).isEqualTo(finished);
     }
 
-    /** A restore would bring back the order as it was before the news, and a finished order's version does not leap. */
     @Test
     void aFinishedOrderIsNotChangedByNewsThatWasOvertaken() {
         Order order = bench.place("key");
@@ -167,71 +163,8 @@ class IntakeTest {
                         .getBacklog()
                         .getDeadLetters())
                 .isZero();
-        bench.ask(Request.newBuilder().setDismiss(RulesBench.nameOf(order)));
+        bench.decide(Request.newBuilder().setDismiss(RulesBench.nameOf(order)));
         assertThat(bench.read(order)).isEqualTo(charged);
-    }
-
-    /** Nobody heard the first decline. The replay's authorization executes between intake's look-up and payment's. */
-    @Test
-    void aDeclineThatAHoldHasOvertakenKeepsNoOrderFromSticking() {
-        Order order = bench.place("key");
-        bench.deliverAll();
-        Verdict declined = verdictOn(bench.payment.calls.getFirst(), "declined");
-        bench.payment.abandon(true);
-        bench.payment.answer("nothing");
-        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
-        bench.deliverAll();
-        bench.incarnation++;
-        Sent late = bench.payment.calls.removeFirst();
-        bench.intakeRules.onLookedUp(
-                bench.intake, late.subject(), bench.read(order).getVersion(), List.of(declined));
-        List<Verdict> ledger = List.of(declined, verdictOn(late, "authorized"));
-        assertThat(bench.payment.caller().reconcile(bench.payment, late.subject(), late.call(), ledger))
-                .isEmpty();
-        bench.stock.abandon(false);
-
-        assertThat(bench.stock.calls).isEmpty();
-        assertThat(bench.read(order).getStatus()).isEqualTo(Status.STUCK);
-    }
-
-    private static Verdict verdictOn(Sent call, String result) {
-        return Verdict.newBuilder()
-                .setOperation(call.operation())
-                .setKey(call.key())
-                .setResult(result)
-                .build();
-    }
-
-    @Test
-    void aVersionLeapsAtAColdStartThoughTheClockWasAheadAtTheLastOne() {
-        Order order = bench.place("key");
-        bench.incarnation++;
-        long ahead = bench.read(order).getVersion();
-        bench.wallMillis -= Duration.ofHours(1).toMillis();
-        bench.incarnation++;
-
-        assertThat(bench.read(order).getVersion()).isGreaterThan(ahead + 100);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "earlier releases dropped the token at the confirmation",
-            withExceptions = AssertionError.class)
-    void anOrderThatAnEarlierReleaseConfirmedIsPaidByAReplay() {
-        Order order = bench.place("key");
-        bench.payment.answer("authorized");
-        bench.stock.answer("reserved");
-        bench.shipping.answer("booked");
-        bench.payment.rows.replaceAll((_, row) -> Bytes.decode(StepRow.parser(), row).toBuilder()
-                .clearRequest()
-                .clearConfirmed()
-                .build()
-                .toByteString());
-        bench.payment.answer("no_hold");
-        bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
-        bench.payment.answer("no_hold");
-
-        assertThat(bench.payment.calls).as("the renewal's first call").isNotEmpty();
     }
 
     @Test
@@ -298,33 +231,6 @@ class IntakeTest {
     }
 
     @Test
-    void aBookingFromBeforeAColdStartConfirmsNothingUntilTheOrderIsLookedUp() {
-        Order order = bench.place("key");
-        bench.payment.answer("authorized");
-        bench.stock.answer("reserved");
-        Sent book = bench.shipping.calls.removeFirst();
-        bench.shipping
-                .caller()
-                .onVerdict(
-                        bench.shipping,
-                        book.subject(),
-                        book.call(),
-                        Verdict.newBuilder().setResult("booked").build());
-        Envelope old = bench.intake.waitingSenders().getFirst().remove().toBuilder()
-                .setOld(true)
-                .build();
-        bench.incarnation++;
-
-        bench.intake.hear(old);
-        assertThat(bench.intake.lookUps).hasSize(1);
-        bench.intake.hear(bench.intake.deferred.remove());
-        assertThat(bench.intake.deferred).hasSize(1);
-        assertThat(bench.read(order))
-                .extracting(Order::getStatus, Order::getCharge)
-                .containsExactly(Status.PENDING, Charge.CHARGE_UNKNOWN);
-    }
-
-    @Test
     void aBookingThatOvertakesPaymentsNewsIsStillHeldToTheHoldsEnd() {
         Order order = bench.place("key");
         long expiresAt = bench.wallMillis + 60_000;
@@ -341,12 +247,9 @@ class IntakeTest {
     /** The hold has under an hour left, but it is this replay's own, and payment would refuse to make another. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aReplayAtPaymentAfterAColdStartIsConfirmedWhicheverNewsComesFirst(boolean paymentsIsLast) {
+    void aReplayAtPaymentIsConfirmedWhicheverNewsComesFirst(boolean paymentsIsLast) {
         Order order = bench.place("key");
         bench.payment.abandon(false);
-        bench.incarnation++;
-        bench.read(order);
-        bench.intakeRules.onLookedUp(bench.intake, bench.intake.lookUps.getFirst(), Service.ONE_PROVIDER, List.of());
         bench.ask(Request.newBuilder().setReplay(RulesBench.nameOf(order)));
         succeedUnheard(bench.wallMillis + 60_000);
 
@@ -625,7 +528,7 @@ class IntakeTest {
                 .containsExactly(Status.STUCK, Hold.HELD);
         bench.wallMillis += 1000;
 
-        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.decide(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
         bench.payment.answer("nothing");
         assertThat(bench.read(order))
                 .extracting(Order::getStatus, Order::getHold)
@@ -719,10 +622,10 @@ class IntakeTest {
         bench.payment.answer("authorized");
         bench.stock.abandon(false);
         assertThat(bench.ask(dismiss).getRefusal()).isEqualTo(Refusal.NOT_DISMISSIBLE);
-        bench.ask(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
+        bench.decide(Request.newBuilder().setCancel(RulesBench.nameOf(order)));
         bench.payment.answer("already_captured");
 
-        assertThat(bench.ask(dismiss).getOrder())
+        assertThat(bench.decide(dismiss).getOrder())
                 .extracting(Order::getStatus, Order::getHold)
                 .containsExactly(Status.CANCELLED, Hold.UNKNOWN);
         bench.deliverAll();
@@ -807,6 +710,7 @@ class IntakeTest {
         bench.ask(start);
         for (int step = 0; step < 10; step++) {
             bench.upkeep();
+            bench.takeNotes();
         }
         return bench.ask(start).getJobs().getJobs(0);
     }

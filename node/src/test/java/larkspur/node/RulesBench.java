@@ -81,6 +81,22 @@ final class RulesBench {
         return intakeRules.answer(intake, request.build());
     }
 
+    /** Asks as a node does, which waits for the note of a cancellation or a dismissal. The providers take those at once. */
+    Reply decide(Request.Builder request) {
+        Reply first = ask(request);
+        takeNotes();
+        return intakeRules
+                .followUp(request.build(), first)
+                .map(next -> ask(next.toBuilder()))
+                .orElse(first);
+    }
+
+    void takeNotes() {
+        deliverAll();
+        payment.takeNotes();
+        shipping.takeNotes();
+    }
+
     /** A piece that meets an unreadable row is undone: its rows, and the events that it sent. */
     boolean upkeep() {
         Transactions pieces = piece -> {
@@ -113,6 +129,16 @@ final class RulesBench {
 
     Order place(String key) {
         return place("ada", key, "tok").getOrder();
+    }
+
+    /** Returns an order that is confirmed, and whose capture has found no hold. */
+    Order failCapture() {
+        Order order = place("key");
+        payment.answer("authorized");
+        stock.answer("reserved");
+        shipping.answer("booked");
+        payment.answer("no_hold");
+        return read(order);
     }
 
     Order read(Order order) {
@@ -195,6 +221,11 @@ final class RulesBench {
             service.onParked(this, new Message(subject(event.getSubject()), event), "poison");
         }
 
+        /** As the inbox does with a failed event that it may not park. Any other may overtake it. */
+        void tryAgainLater(Envelope event) {
+            inbox.computeIfAbsent("failed", _ -> new ArrayDeque<>()).add(event);
+        }
+
         void hear(Envelope event) {
             service.onEvent(this, new Message(subject(event.getSubject()), event));
         }
@@ -230,6 +261,25 @@ final class RulesBench {
             deliverAll();
             Sent sent = calls.removeFirst();
             caller().onVerdict(this, sent.subject(), sent.call(), verdict.build());
+            deliverAll();
+        }
+
+        List<Sent> notes() {
+            return calls.stream()
+                    .filter(sent -> CallRequest.in(sent.call()).reason() != null)
+                    .toList();
+        }
+
+        void takeNotes() {
+            deliverAll();
+            for (Sent note : notes()) {
+                calls.remove(note);
+                caller().onVerdict(
+                                this,
+                                note.subject(),
+                                note.call(),
+                                Verdict.newBuilder().setResult("nothing").build());
+            }
             deliverAll();
         }
 

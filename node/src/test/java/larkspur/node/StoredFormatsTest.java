@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import larkspur.events.v1.Address;
 import larkspur.events.v1.Basket;
@@ -72,19 +73,19 @@ class StoredFormatsTest {
 
     /** Each order's key, how it ends, its replays and length of history, and the calls that the new release makes for it. */
     private static final String SETTLED = """
-            never-sent confirmed no_reason held charged 17/16 [lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, capture]
+            never-sent confirmed no_reason held charged 17/16 [authorize, reserve, book, capture]
             charged confirmed no_reason held charged 0/4 []
             declined rejected payment_declined none uncharged 0/1 []
-            capture-refused confirmed no_reason held charged 1/6 [lookup, lookup, lookup, capture]
-            reversing confirmed no_reason held charged 1/7 [lookup, lookup, lookup, lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, lookup, capture]
-            stuck-at-stock confirmed no_reason held charged 1/6 [lookup, lookup, lookup, lookup, reserve, book, lookup, capture]
-            poisoned-parked confirmed no_reason held charged 1/6 [lookup, lookup, lookup, authorize, lookup, lookup, reserve, book, capture]
+            capture-refused confirmed no_reason held charged 1/6 [capture]
+            reversing confirmed no_reason held charged 1/7 [lookup, authorize, reserve, book, capture]
+            stuck-at-stock confirmed no_reason held charged 1/6 [lookup, reserve, book, capture]
+            poisoned-parked confirmed no_reason held charged 1/6 [authorize, reserve, book, capture]
             releasing rejected undeliverable none uncharged 0/4 [lookup, lookup]
-            authorizing confirmed no_reason held charged 0/4 [lookup, lookup, lookup, reserve, book, lookup, capture]
-            backing-off confirmed no_reason held charged 0/4 [lookup, lookup, reserve, book, lookup, capture]
-            booking confirmed no_reason held charged 0/4 [lookup, lookup, lookup, capture]
-            poisoned-failing confirmed no_reason held charged 0/4 [lookup, authorize, lookup, lookup, reserve, book, capture]
-            just-accepted confirmed no_reason held charged 0/4 [lookup, lookup, lookup, reserve, book, lookup, capture]
+            authorizing confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
+            backing-off confirmed no_reason held charged 0/4 [lookup, lookup, reserve, book, capture]
+            booking confirmed no_reason held charged 0/4 [lookup, lookup, capture]
+            poisoned-failing confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
+            just-accepted confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
             """;
 
     private final Map<String, Map<String, Optional<HttpClient.Result>>> troubles = new HashMap<>();
@@ -104,7 +105,7 @@ class StoredFormatsTest {
     void aShardOfAnEarlierReleaseIsReadAndSettled(String release) throws IOException {
         List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows"));
         rows.forEach(this::recall);
-        settle(rows, 19);
+        settle(rows, 19, text -> text.replaceAll("lookup(, )?", ""));
     }
 
     @Test
@@ -118,11 +119,11 @@ class StoredFormatsTest {
                         .sorted()
                         .collect(Collectors.joining()))
                 .as("the tables that have a row")
-                .isEqualTo("CFHPRSTabdejknopstu");
+                .isEqualTo("CFHPRSTabdejknopst");
         calls.clear();
         troubles.clear();
         // The first replay found nothing parked, which this release does not log.
-        settle(rows, 18);
+        settle(rows, 18, UnaryOperator.identity());
     }
 
     private List<String> stopInTrouble() {
@@ -168,7 +169,8 @@ class StoredFormatsTest {
         return node.rows();
     }
 
-    private void settle(List<String> rows, int actions) {
+    /** @param compared what counts of an order's description. An upgrade looks all open orders up, and a restart only calls in doubt */
+    private void settle(List<String> rows, int actions, UnaryOperator<String> compared) {
         node = new LoneNode(rows, Optional.empty(), this::provider);
         node.run(Duration.ofSeconds(5));
         assertThat(deadLetters())
@@ -181,10 +183,10 @@ class StoredFormatsTest {
         // Long enough for any key to expire that can.
         node.run(LoneNode.KEY_WINDOW.multipliedBy(3));
 
-        assertThat(SETTLED.lines()
+        assertThat(compared.apply(SETTLED.lines()
                         .map(line -> describe(line.split(" ", -1)[0]) + "\n")
-                        .collect(Collectors.joining()))
-                .isEqualTo(SETTLED);
+                        .collect(Collectors.joining())))
+                .isEqualTo(compared.apply(SETTLED));
         assertThat(node.ask(Request.newBuilder().setReadBacklog(true)).getBacklog())
                 .isEqualTo(Backlog.newBuilder()
                         .setLimit(8)

@@ -29,6 +29,7 @@ const OUTCOMES = {
   undeliverable: "Address can't be reached",
   captured: "Card charged",
   capture_failed: "Card could not be charged",
+  dismissed: "Given up by an operator",
   hold_released: "Hold on the card released",
   stuck: "Paused",
   replayed: "Started again",

@@ -2,6 +2,7 @@ package larkspur.rules;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.util.Optional;
 
 /** A service that answers requests from outside. A reply leaves only once all that it read and wrote is committed and current. */
 public interface Answerer<Q extends MessageLite, R extends MessageLite> extends Service {
@@ -36,9 +37,12 @@ public interface Answerer<Q extends MessageLite, R extends MessageLite> extends 
         return Long.MAX_VALUE;
     }
 
-    /** Whether a truer reply may be had in a moment, so that its request is worth answering anew. That must be repeatable. */
-    default boolean isProvisional(R reply) {
-        return false;
+    /**
+     * If a better reply may be had in a moment: the request to answer instead, once what the transaction {@linkplain
+     * Transaction#awaitChange awaits} has changed. The transaction commits meanwhile. After two seconds the reply stands as it is.
+     */
+    default Optional<Q> followUp(Q request, R reply) {
+        return Optional.empty();
     }
 
     /**

@@ -39,8 +39,8 @@ public interface Caller extends Service {
     /** The provider's last word on the call's key is a verdict that the operation can't have, or can't be had. The call stays in doubt. */
     void onUnusable(Transaction tx, Subject subject, Call call, String error);
 
-    /** Whether the subject's call backs off and is tried again, instead of ending in {@link #onInvalid} or {@link #onUnusable}. */
-    default boolean insistsOnCall(Transaction tx, Subject subject) {
+    /** Whether the call backs off and is tried again, instead of ending in {@link #onInvalid} or {@link #onUnusable}. */
+    default boolean insistsOn(Call call) {
         return false;
     }
 

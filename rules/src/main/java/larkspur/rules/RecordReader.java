@@ -38,6 +38,13 @@ public final class RecordReader {
         return Math.toIntExact(number());
     }
 
+    /** Passes over so many numbers or flags. */
+    public void skip(int numbers) {
+        for (int index = 0; index < numbers; index++) {
+            number();
+        }
+    }
+
     public boolean flag() {
         return number() != 0;
     }

@@ -138,7 +138,6 @@ final class Closing {
 
     private List<String> unrest() {
         List<String> unrest = world.fleet.leaders().leftIn(Leaders.UNDER_WAY);
-        unrest.addAll(world.fleet.leaders().stillLookingUp());
         unrest.addAll(world.caretaker.unfinished());
         unrest.addAll(Layout.flaws(world.plan, world.fleet));
         if (world.wire.isTravelling()) {

@@ -20,7 +20,6 @@ import larkspur.events.OrderRef;
 import larkspur.intake.v1.Job;
 import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyRow;
-import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Verb;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
@@ -268,20 +267,6 @@ final class Leaders {
             }
         }
         return left;
-    }
-
-    /** Names the intakes that are still looking up their orders with dead letters. No table of work holds a look-up. */
-    List<String> stillLookingUp() {
-        return IntStream.range(0, plan.shards())
-                .filter(shard -> {
-                    Term term = newest.get(plan.groupOf("intake", shard));
-                    ByteString row =
-                            term == null || !term.isServing() ? null : term.store.get(firstByte("intake", 'u'));
-                    ReconcileSweep sweep = row == null ? null : Bytes.decode(ReconcileSweep.parser(), row);
-                    return sweep != null && (!sweep.getDone() || sweep.getAgain());
-                })
-                .mapToObj(shard -> new StoreId("intake", shard) + " still looks orders up")
-                .toList();
     }
 
     private static ByteString firstByte(String service, char table) {

@@ -376,8 +376,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
     }
 
     private void giveBack(String error, Consumer<OpenTransaction> rule) {
-        if (store.attemptPiece(tx -> outlet.caller().insistsOnCall(tx, task.subject))
-                .orElse(false)) {
+        if (outlet.caller().insistsOn(task.call)) {
             fail(error, false);
         } else {
             conclude(dispatcher.park(task, rule));

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Function;
 import larkspur.platform.Loop;
@@ -46,7 +47,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
     /** A page of orders lies in a block or two of each of a dozen files. After this many, the request reads on the loop. */
     private static final int MOST_FETCHES = 32;
 
-    /** For a provisional reply. It outlasts a look-up of which one provider is silent, and ends before the asker's patience. */
+    /** For a reply that has a follow-up, or whose writes found no room. It ends before the asker's patience. */
     private static final Duration GRACE = Duration.ofSeconds(2);
 
     private static final Duration LEAST_PAUSE = Duration.ofMillis(10);
@@ -127,7 +128,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
 
     private final class Visit implements Runnable {
         private final ServiceStore store;
-        private final Q request;
+        private Q request;
         private final long cameNanos = loop.nanoTime();
         private final long waitUntilNanos;
         private final boolean mayWait;
@@ -195,9 +196,14 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
             long waitNanos = mayWait && !tx.awaited().isEmpty() ? waitUntilNanos - loop.nanoTime() : 0;
             long ageNanos = loop.nanoTime() - cameNanos;
+            Optional<Q> followUp = service.followUp(request, reply);
+            if (followUp.isPresent()) {
+                request = followUp.get();
+                waitNanos = GRACE.toNanos() - ageNanos;
+            }
             // A read may bring its order up to date, and the reads of a whole backlog would fill a short disk.
             boolean dropped = !reader.isEmpty() && tx.dropIfStalled();
-            if ((dropped || (waitNanos <= 0 && service.isProvisional(reply))) && ageNanos < GRACE.toNanos()) {
+            if (dropped && ageNanos < GRACE.toNanos()) {
                 long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
                 loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
             } else if (dropped

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.Parser;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -12,8 +11,6 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import larkspur.events.Ledger;
-import larkspur.events.OrderRef;
 import larkspur.events.Steps;
 import larkspur.events.v1.Event.KindCase;
 import larkspur.events.v1.Step;
@@ -30,7 +27,6 @@ import larkspur.intake.orders.DatedKeys;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
 import larkspur.intake.orders.Progress;
-import larkspur.intake.orders.Reconciler;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.v1.DeadLetterFilter;
@@ -43,10 +39,8 @@ import larkspur.rules.Answerer;
 import larkspur.rules.Layout;
 import larkspur.rules.Message;
 import larkspur.rules.RecoveryRow;
-import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
-import larkspur.rules.v1.Verdict;
 
 /** Accepts orders, hears every outcome, and keeps the one status that customers read. Every replay passes through it. */
 public final class Intake implements Answerer<Request, Reply> {
@@ -116,6 +110,7 @@ public final class Intake implements Answerer<Request, Reply> {
                         KindCase.ORDER_PLACED,
                         KindCase.ORDER_CONFIRMED,
                         KindCase.ORDER_CANCELLED,
+                        KindCase.NOTE_WANTED,
                         KindCase.PAYMENT_REPLAYED,
                         KindCase.STOCK_REPLAYED,
                         KindCase.SHIPPING_REPLAYED)
@@ -136,7 +131,6 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public void onEvent(Transaction tx, Message event) {
         try {
-            Reconciler.heed(tx, event);
             progress.reactions().handle(tx, event);
         } catch (RuntimeException e) {
             // Every handler reads its order before it writes, so one whose order is away has done nothing.
@@ -149,18 +143,6 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public void onParked(Transaction tx, Message event, String error) {
         Progress.parkedHere(tx, event, error);
-    }
-
-    @Override
-    public void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {
-        StoredOrder.find(tx, subject)
-                .ifPresent(order ->
-                        Reconciler.lookedUp(order, token, new Ledger(new OrderRef(subject.key()).id(), verdicts)));
-    }
-
-    @Override
-    public boolean wantsPartialLookUp(Transaction tx, Subject subject) {
-        return StoredOrder.find(tx, subject).filter(Reconciler::doubtsCharge).isPresent();
     }
 
     @Override
@@ -178,10 +160,6 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public boolean upkeep(Transactions store) {
-        store.attempt(tx -> {
-            Reconciler.sweep(tx);
-            return true;
-        });
         return jobs.advance(store);
     }
 
@@ -257,8 +235,8 @@ public final class Intake implements Answerer<Request, Reply> {
     }
 
     @Override
-    public boolean isProvisional(Reply reply) {
-        return reply.getProvisional();
+    public Optional<Request> followUp(Request request, Reply reply) {
+        return OrderActions.followUp(request, reply);
     }
 
     @Override

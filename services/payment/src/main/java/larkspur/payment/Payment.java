@@ -9,6 +9,8 @@ import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderEvent.OutOfStock;
@@ -20,6 +22,7 @@ import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Step;
 import larkspur.rules.v1.Verdict;
 import larkspur.step.StepRules;
+import larkspur.step.StepWork;
 
 /** Puts a hold on the card, and captures it only once intake has confirmed the order. So a stuck order is never charged. */
 public final class Payment implements StepRules {
@@ -42,7 +45,8 @@ public final class Payment implements StepRules {
         events.on(OrderConfirmed.class, (step, confirmed) -> step.capture(confirmed.total(), confirmed.currency()));
         events.on(OutOfStock.class, (step, _) -> step.undo());
         events.on(Undeliverable.class, (step, _) -> step.undo());
-        events.on(ShipmentCancelled.class, (step, cancelled) -> step.callOff(cancelled.declined(), true));
+        events.on(ShipmentCancelled.class, (step, _) -> step.undo());
+        events.on(NoteWanted.class, StepWork::note);
     }
 
     @Override
@@ -50,10 +54,10 @@ public final class Payment implements StepRules {
         return switch (result) {
             case AUTHORIZED ->
                 new Succeeded(
-                        request.renewedIn() == 0
-                                ? new PaymentAuthorized(verdict.getExpiresAt())
-                                : new HoldRenewed(verdict.getExpiresAt()));
-            case DECLINED -> new Rejected(new PaymentDeclined(false));
+                        request.renews()
+                                ? new HoldRenewed(verdict.getExpiresAt())
+                                : new PaymentAuthorized(verdict.getExpiresAt()));
+            case DECLINED -> new Rejected(new PaymentDeclined());
             case CAPTURED -> new Succeeded(new PaymentCaptured());
             case VOIDED, NOTHING -> new Undone();
             case NO_HOLD -> new Lapsed();
@@ -69,7 +73,8 @@ public final class Payment implements StepRules {
                 PaymentDeclined.class,
                 PaymentCaptured.class,
                 HoldReleased.class,
-                HoldRenewed.class);
+                HoldRenewed.class,
+                Noted.class);
     }
 
     @Override
@@ -78,7 +83,7 @@ public final class Payment implements StepRules {
     }
 
     @Override
-    public Optional<OrderEvent> undone(boolean declined) {
+    public Optional<OrderEvent> undone() {
         return Optional.of(new HoldReleased());
     }
 

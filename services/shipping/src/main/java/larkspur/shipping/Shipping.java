@@ -3,10 +3,13 @@ package larkspur.shipping;
 import java.util.List;
 import java.util.Optional;
 import larkspur.events.CallRequest;
+import larkspur.events.Decision;
 import larkspur.events.Effect;
 import larkspur.events.Holds;
 import larkspur.events.Operation.Result;
 import larkspur.events.OrderEvent;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.ShipmentBooked;
@@ -36,7 +39,13 @@ public final class Shipping implements StepRules {
     public void subscribe(Subscriptions events) {
         events.startOn(StockReserved.class, reserved -> CallRequest.onHoldUntil(reserved.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
-        events.on(OrderCancelled.class, (step, cancelled) -> step.callOff(cancelled.declined(), true));
+        events.on(OrderCancelled.class, (step, _) -> step.undo());
+        events.on(NoteWanted.class, (step, wanted) -> {
+            // Other decisions are about money, so only payment's note of them counts.
+            if (wanted.decision() == Decision.CANCELLED) {
+                step.note(wanted);
+            }
+        });
     }
 
     @Override
@@ -54,17 +63,17 @@ public final class Shipping implements StepRules {
 
     @Override
     public List<Class<? extends OrderEvent>> publishes() {
-        return List.of(ShipmentBooked.class, Undeliverable.class, ShipmentCancelled.class);
+        return List.of(ShipmentBooked.class, Undeliverable.class, ShipmentCancelled.class, Noted.class);
     }
 
     @Override
-    public Optional<OrderEvent> undone(boolean declined) {
-        return Optional.of(new ShipmentCancelled(declined));
+    public Optional<OrderEvent> undone() {
+        return Optional.of(new ShipmentCancelled());
     }
 
     /** The release of the goods and of the hold waits for this. */
     @Override
-    public Optional<OrderEvent> dismissed(boolean declined) {
-        return undone(declined);
+    public Optional<OrderEvent> dismissed() {
+        return undone();
     }
 }

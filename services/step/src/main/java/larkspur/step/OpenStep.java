@@ -27,11 +27,10 @@ final class OpenStep {
     @Nullable
     StepState state;
 
-    /** These three are written with the next change of the state. */
+    /** These two are written with the next change of the state. */
     StepState.Tries tries;
 
     StepState.Hold hold;
-    boolean behind;
 
     private final StepLayout layout;
 
@@ -44,13 +43,12 @@ final class OpenStep {
         this.state = tx.get(layout, subject);
         this.tries = state == null ? StepState.Tries.NONE : state.tries();
         this.hold = state == null ? StepState.Hold.NONE : state.hold();
-        this.behind = work.reconcile() || (state != null && state.incarnation() != tx.incarnation());
     }
 
     void announceParked(Reason reason, String error) {
-        boolean clean = !behind
-                && (state == null || (isIn(Phase.PARKED) && !state.parkedCall().inDoubt()));
-        publish(replay, new StepParked(rules.step(), reason, error, clean, nextTry(), false));
+        boolean clean =
+                state == null || (isIn(Phase.PARKED) && !state.parkedCall().inDoubt());
+        publish(replay, new StepParked(rules.step(), reason, error, clean));
     }
 
     void announceFollowUpParked(Reason reason, String error) {
@@ -61,14 +59,6 @@ final class OpenStep {
         return call.inDoubt() ? Reason.PROCESSING_ERROR : Reason.PROVIDER_REFUSED;
     }
 
-    boolean hasEnded() {
-        return isIn(Phase.FOLLOWING_UP) || isIn(Phase.MARKING);
-    }
-
-    boolean isMarkingDismissal() {
-        return isIn(Phase.MARKING) && hold.confirmed();
-    }
-
     void retryRefused(StepState current) {
         Call refused = current.refused();
         if (refused != null) {
@@ -76,33 +66,41 @@ final class OpenStep {
         }
     }
 
-    void callUndo(CallKey key) {
-        submit(newCall(rules.effect().undo, CallRequest.toUndo(key)));
+    /** Undoes what was made under the key, and waits for that in the given phase. */
+    void undo(CallKey key, Phase phase, @Nullable Call parked) {
+        callUndo(key, parked != null && parked.needsBothFences());
+        save(new StepState(phase, key, null, parked, null, 0, tries, hold));
     }
 
-    /** Undoes a call in doubt. From here on its key is dead to us, whatever the provider made of it. */
-    void reverse(Call call) {
-        callUndo(call.key());
-        enter(Phase.REVERSING, call.withNextKey());
+    void callUndo(CallKey key, boolean mayBeBooked) {
+        submit(newCall(rules.effect().undo, CallRequest.toUndo(key, mayBeBooked)));
     }
 
     Call newCall(Operation operation, CallRequest request) {
+        return newCall(operation, request, CallKey.after(tx.timeline(), tries.of(operation)));
+    }
+
+    Call newCall(Operation operation, CallRequest request, CallKey key) {
         return new Call(
-                operation,
-                request,
-                CallKey.after(tries.of(operation)),
-                replay,
-                Call.Doubt.NONE,
-                incarnation(),
-                deadlineOf(request));
+                operation, request, key, replay, Call.Doubt.NONE, tx.incarnation(), deadlineOf(operation, request));
     }
 
     Call asking(Call call, CallRequest request) {
-        return call.asking(request, deadlineOf(request));
+        return call.asking(request, deadlineOf(Operation.of(call), request));
     }
 
-    private long deadlineOf(CallRequest request) {
-        return request.holdExpiresAt() == 0 ? 0 : Holds.deadline(request.holdExpiresAt(), providerMillis());
+    /** A call that can't say all that it must is past its deadline, and so is never sent. */
+    private long deadlineOf(Operation operation, CallRequest request) {
+        long expiresAt = request.holdExpiresAt();
+        if (!request.isWhole(operation, subject)) {
+            return Holds.GONE;
+        }
+        if (expiresAt == 0) {
+            return 0;
+        }
+        return tx.knowsProviderTime(subject)
+                ? Holds.deadline(expiresAt, providerMillis())
+                : Holds.latestDeadline(expiresAt);
     }
 
     long providerMillis() {
@@ -110,29 +108,15 @@ final class OpenStep {
     }
 
     void submit(Call call) {
-        // A deadline that rests on an estimate of the time is set again by a look-up.
-        boolean estimated = call.deadline() != 0 && !tx.knowsProviderTime(subject);
-        tx.call(subject, call.asOf(estimated ? 0 : incarnation()));
+        tx.call(subject, call.asOf(tx.incarnation()));
     }
 
     void publish(int inReplay, OrderEvent event) {
-        tx.publish(new Message(subject, inReplay, behind, event));
-    }
-
-    /** A parked call that had no effect keeps its key. If that is one of release 0.1.0, the first try comes after it. */
-    int nextTry() {
-        Call parked = state == null ? null : state.parked();
-        return parked == null || parked.doubt() == Call.Doubt.SENT
-                ? tries.forward() + 1
-                : Math.max(1, parked.key().tries());
+        tx.publish(new Message(subject, inReplay, false, event));
     }
 
     void count(Call ended) {
         tries = tries.atLeast(Operation.of(ended), ended.key().tries());
-    }
-
-    int incarnation() {
-        return behind ? 0 : tx.incarnation();
     }
 
     boolean isIn(Phase phase) {
@@ -145,14 +129,13 @@ final class OpenStep {
 
     /** Begins a phase afresh. */
     void enter(Phase phase, @Nullable Call parked) {
-        save(new StepState(phase, null, null, parked, null, 0, tries, hold, incarnation()));
+        save(new StepState(phase, null, null, parked, null, 0, tries, hold));
     }
 
     /** Changes the phase and the calls that wait, and keeps the rest. */
     void amend(Phase phase, @Nullable Call parked, @Nullable Call refused) {
         StepState was = existing();
-        save(new StepState(
-                phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, hold, incarnation()));
+        save(new StepState(phase, was.made(), was.request(), parked, refused, was.endedInReplay(), tries, hold));
     }
 
     void save(StepState next) {

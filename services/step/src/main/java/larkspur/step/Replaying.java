@@ -24,13 +24,9 @@ record Replaying(OpenStep step) {
     void lapsed(Call capture, String answer) {
         CallRequest authorization = step.existing().request();
         if (authorization == null) {
-            refuse(
-                    capture.withDoubt(false),
-                    answer + ", and an earlier release kept no payment token to authorize again with");
+            refuse(capture.withDoubt(false), answer + "; no payment token was kept, so replay it with a new one");
         } else if (step.replay > step.hold.heldInReplay()) {
-            renew(
-                    Objects.requireNonNull(CallRequest.in(capture).of()),
-                    authorization.renewingIn(step.tx.incarnation()));
+            renew(Objects.requireNonNull(CallRequest.in(capture).of()), authorization);
         } else {
             refuse(capture.withDoubt(false), answer + "; a replay authorizes again");
         }
@@ -40,10 +36,7 @@ record Replaying(OpenStep step) {
     void refuse(Call call, String error) {
         step.count(call);
         StepState current = step.existing();
-        if (step.isMarkingDismissal()) {
-            // Even a verdict that refuses the mark shows its key in look-ups.
-            step.remove();
-        } else if (current.phase() == Phase.REVERSING_TO_RESUME) {
+        if (current.phase() == Phase.REVERSING_TO_RESUME) {
             stopWaiting(call, step.hold.confirmed() ? OpenStep.reasonToRefuse(call) : Reason.PROCESSING_ERROR, error);
         } else {
             step.amend(current.phase(), current.parked(), call);
@@ -76,8 +69,7 @@ record Replaying(OpenStep step) {
         } else {
             long nextAttemptAt = step.tx.wallMillis() + waitMillis(failing, budget);
             step.publish(
-                    step.existing().parkedCall().replay(),
-                    new StepDelayed(step.rules.step(), failing, nextAttemptAt, false));
+                    step.existing().parkedCall().replay(), new StepDelayed(step.rules.step(), failing, nextAttemptAt));
         }
         return failing;
     }
@@ -101,7 +93,7 @@ record Replaying(OpenStep step) {
                 Math.max(step.replay, parked.replay()),
                 step.hold.confirmed()
                         ? new FollowUpParked(step.rules.step(), reason, error)
-                        : new StepParked(step.rules.step(), reason, error, false, step.nextTry(), false));
+                        : new StepParked(step.rules.step(), reason, error, false));
     }
 
     void replay(Replayed replayed) {
@@ -111,15 +103,12 @@ record Replaying(OpenStep step) {
         if (replayed.scope() == Scope.DISMISS) {
             new Undoing(step).dismiss(step.state);
         } else if (isToRenew(replayed)) {
-            renewUncaptured(step.state, replayed);
+            renewUncaptured(step.state);
         } else {
+            replayed.authorization().ifPresent(this::authorizeWith);
             step.retryRefused(step.state);
             if ((replayed.resumes() || step.hold.confirmed()) && isParked()) {
                 resume(step.state.parkedCall(), replayed);
-            } else if (step.rules.isRepeatable()
-                    && step.isIn(Phase.PARKED)
-                    && step.state.parkedCall().inDoubt()) {
-                step.reverse(step.state.parkedCall());
             } else {
                 step.amend(step.state.phase(), step.state.parked(), null);
             }
@@ -136,51 +125,55 @@ record Replaying(OpenStep step) {
 
     private void resume(Call parked, Replayed replayed) {
         CallRequest request = CallRequest.in(parked);
-        if (request.renewedIn() != 0) {
-            request = renewing(request, replayed);
-        }
         Call again = step.asking(
                         parked, request.withHoldUntil(replayed.holdExpiresAt().orElse(request.holdExpiresAt())))
                 .inReplay(step.replay);
         if (step.isIn(Phase.PARKED)) {
-            // What a key in doubt has made is from before this replay.
-            step.hold = step.hold.adopting(step.rules.isRepeatable() && parked.inDoubt());
             step.submit(again);
             step.enter(Phase.CALLING, null);
         } else {
-            awaitReversal(again);
+            awaitReversal(step.existing().made(), again);
         }
     }
 
-    private void renewUncaptured(StepState done, Replayed replayed) {
+    private void renewUncaptured(StepState done) {
         CallRequest request = done.request();
         if (request == null) {
             step.announceParked(
                     Reason.HOLD_EXPIRED,
                     "version 0.1.0 kept no payment token to authorize again with; cancel the order");
-        } else if (step.replay > step.hold.heldInReplay() || step.hold.adopted()) {
-            renew(done.madeKey(), renewing(request, replayed));
+        } else if (step.replay > step.hold.heldInReplay()) {
+            renew(done.madeKey(), request);
         } else {
-            step.announceParked(Reason.HOLD_EXPIRED, Holds.errorToPark(0));
+            step.announceParked(Reason.HOLD_EXPIRED, Holds.EXPIRED);
         }
     }
 
-    /** A renewal that is only retraced was asked for before the cold start, so it takes whatever hold was made for it. */
-    private CallRequest renewing(CallRequest request, Replayed replayed) {
-        return request.renewingIn(
-                replayed.scope() == Scope.RETRACE_RENEWAL
-                        ? Math.max(1, step.tx.incarnation() - 1)
-                        : step.tx.incarnation());
+    /** The operator has given a new payment token, which only a confirmed order takes. */
+    private void authorizeWith(CallRequest authorization) {
+        StepState was = step.existing();
+        // Releases before 0.3.0 didn't store that.
+        step.hold = step.hold.ofConfirmedOrder();
+        Call parked = was.parked() == null ? null : step.asking(was.parked(), authorization.renewing());
+        step.save(new StepState(
+                was.phase(),
+                was.made(),
+                authorization,
+                parked,
+                was.refused(),
+                was.endedInReplay(),
+                step.tries,
+                step.hold));
     }
 
     private void renew(CallKey held, CallRequest authorization) {
-        step.callUndo(held);
-        awaitReversal(step.newCall(step.rules.effect().operation, authorization));
+        step.callUndo(held, true);
+        awaitReversal(held, step.newCall(step.rules.effect().operation, authorization.renewing()));
     }
 
-    private void awaitReversal(Call next) {
-        step.hold = step.hold.failingSince(0).adopting(false);
-        step.enter(Phase.REVERSING_TO_RESUME, next);
+    private void awaitReversal(@Nullable CallKey reversed, Call next) {
+        step.hold = step.hold.failingSince(0);
+        step.save(new StepState(Phase.REVERSING_TO_RESUME, reversed, null, next, null, 0, step.tries, step.hold));
         ReversalWaits.add(step.tx, step.subject, step.replay, 0);
     }
 }

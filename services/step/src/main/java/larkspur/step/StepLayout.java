@@ -40,27 +40,36 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 .number(state.tries().capture());
         record.number(state.hold().heldInReplay())
                 .flag(state.hold().confirmed())
-                .number(state.hold().reversalFailingSince())
-                .flag(state.hold().warehouseUnchecked())
-                .flag(state.hold().adopted());
-        record.number(state.incarnation());
+                .number(state.hold().reversalFailingSince());
     }
 
     @Override
     public StepState read(RecordReader record) {
         return new StepState(
-                Phase.forNumber(record.count()),
+                current(Phase.forNumber(record.count())),
                 record.flag() ? CallKey.read(record) : null,
                 record.flag() ? CallRequest.read(record) : null,
                 record.flag() ? CALLS.read(record) : null,
                 record.flag() ? CALLS.read(record) : null,
                 record.count(),
                 new StepState.Tries(record.count(), record.count(), record.count()),
-                record.format() < 2
-                        ? StepState.Hold.NONE
-                        : new StepState.Hold(
-                                record.count(), record.flag(), record.number(), record.flag(), record.flag()),
-                record.count());
+                record.format() < 3 ? readOldHold(record) : readHold(record));
+    }
+
+    private static StepState.Hold readHold(RecordReader record) {
+        return new StepState.Hold(record.count(), record.flag(), record.number());
+    }
+
+    /** Release 0.2.0 logged no hold. It ended the record with one number that is no longer used, and 0.3.0 with three. */
+    private static StepState.Hold readOldHold(RecordReader record) {
+        boolean hasHold = record.format() == 2;
+        StepState.Hold hold = hasHold ? readHold(record) : StepState.Hold.NONE;
+        record.skip(hasHold ? 3 : 1);
+        return hold;
+    }
+
+    private static Phase current(Phase stored) {
+        return stored == Phase.MARKING ? Phase.FOLLOWING_UP : stored;
     }
 
     @Override
@@ -70,7 +79,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
             return null;
         }
         return new StepState(
-                row.getPhase(),
+                current(row.getPhase()),
                 row.getKey().isEmpty() ? null : new CallKey(0, row.getKey()),
                 row.getRequest().isEmpty() ? null : CallFormat.loadRequest(subject, row.getRequest()),
                 row.hasCall() ? CALLS.load(subject, row.getCall()) : null,
@@ -80,13 +89,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                         ? StepState.Tries.NONE
                         : new StepState.Tries(
                                 row.getTries(0), row.getTries(1), row.getTriesCount() > 2 ? row.getTries(2) : 0),
-                new StepState.Hold(
-                        row.getHeldInReplay(),
-                        row.getConfirmed(),
-                        row.getReversalFailingSince(),
-                        row.getWarehouseUnchecked(),
-                        row.getAdopted()),
-                row.getIncarnation());
+                new StepState.Hold(row.getHeldInReplay(), row.getConfirmed(), row.getReversalFailingSince()));
     }
 
     @Override
@@ -111,10 +114,7 @@ record StepLayout(Operation forward) implements Layout<StepState> {
                 .addTries(state.tries().capture())
                 .setHeldInReplay(state.hold().heldInReplay())
                 .setConfirmed(state.hold().confirmed())
-                .setReversalFailingSince(state.hold().reversalFailingSince())
-                .setWarehouseUnchecked(state.hold().warehouseUnchecked())
-                .setAdopted(state.hold().adopted())
-                .setIncarnation(state.incarnation());
+                .setReversalFailingSince(state.hold().reversalFailingSince());
         CallKey key = state.made();
         if (key != null) {
             row.setKey(key.text(new OrderRef(subject.key()).id(), forward));

@@ -29,17 +29,13 @@ public interface StepRules {
     /** Reads the provider's answer, which is one that the operation can have. */
     Outcome outcome(Result result, Verdict verdict, CallRequest request, long now);
 
-    /**
-     * What it announces once nothing of its work is left or can appear.
-     *
-     * @param declined the order was called off because its card was declined in a replay
-     */
-    default Optional<OrderEvent> undone(boolean declined) {
+    /** What it announces once nothing of its work is left or can appear. */
+    default Optional<OrderEvent> undone() {
         return Optional.empty();
     }
 
     /** What it announces when an operator has settled a refused undo by other means. */
-    default Optional<OrderEvent> dismissed(boolean declined) {
+    default Optional<OrderEvent> dismissed() {
         return Optional.empty();
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -13,13 +12,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import larkspur.events.CallFormat;
 import larkspur.events.CallRequest;
+import larkspur.events.Decision;
 import larkspur.events.Events;
 import larkspur.events.Holds;
-import larkspur.events.Ledger;
 import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
+import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.StepDelayed;
@@ -83,8 +82,7 @@ public final class StepService implements Caller {
     @Override
     public Set<Integer> publishes() {
         List<Class<? extends OrderEvent>> events = new ArrayList<>(rules.publishes());
-        events.addAll(List.of(
-                StepDelayed.class, StepParked.class, FollowUpParked.class, FoundCalledOff.class, OutageTicked.class));
+        events.addAll(List.of(StepDelayed.class, StepParked.class, FollowUpParked.class, OutageTicked.class));
         return Events.typesOf(events);
     }
 
@@ -120,6 +118,7 @@ public final class StepService implements Caller {
 
     @Override
     public void onParked(Transaction tx, Message event, String error) {
+        Events.refuseToParkNote(event);
         StepWork step = stepOf(OrderWork.on(tx, event));
         boolean holdsOrderUp = event.type() == startType
                 ? step.isNew()
@@ -136,7 +135,14 @@ public final class StepService implements Caller {
 
     @Override
     public void onVerdict(Transaction tx, Subject subject, Call call, Verdict verdict) {
-        stepOf(tx, subject, call).decide(call, verdict);
+        Decision noted = CallRequest.in(call).reason();
+        if (noted == null) {
+            stepOf(tx, subject, call).decide(call, verdict);
+        } else {
+            // Any verdict that an undo can have shows that the provider has stored the call.
+            var _ = Operation.of(call).resultIn(verdict);
+            new OrderWork(tx, subject, call.replay()).publish(new Noted(noted));
+        }
     }
 
     @Override
@@ -150,10 +156,14 @@ public final class StepService implements Caller {
         parkForOperator(tx, subject, call.withDoubt(true), error);
     }
 
-    /** Without its mark a restore forgets a dismissal, and a replay may charge the card. */
+    /** A wish is never withdrawn, so its note is never given up. */
     @Override
-    public boolean insistsOnCall(Transaction tx, Subject subject) {
-        return stepOf(new OrderWork(tx, subject, 0, false)).state().isMarkingDismissal();
+    public boolean insistsOn(Call call) {
+        return isNote(call);
+    }
+
+    private static boolean isNote(Call call) {
+        return CallRequest.in(call).reason() != null;
     }
 
     @Override
@@ -163,13 +173,11 @@ public final class StepService implements Caller {
 
     @Override
     public Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts) {
-        return stepOf(tx, subject, call).reconcile(call, new Ledger(new OrderRef(subject.key()).id(), verdicts));
-    }
-
-    @Override
-    public boolean predatesColdStart(Transaction tx, Subject subject) {
-        OpenStep step = stepOf(new OrderWork(tx, subject, 0, false)).state();
-        return step.behind || step.hold.warehouseUnchecked();
+        String key = call.key().text(new OrderRef(subject.key()).id(), call.operation());
+        Optional<Verdict> own =
+                verdicts.stream().filter(each -> each.getKey().equals(key)).findFirst();
+        own.ifPresent(verdict -> onVerdict(tx, subject, call, verdict));
+        return own.isPresent() ? Optional.empty() : Optional.of(call.withNextKey());
     }
 
     @Override
@@ -177,39 +185,22 @@ public final class StepService implements Caller {
         stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error);
     }
 
-    /** Only the warehouse's steps ask another provider, and that is payment's. */
     @Override
     public void onAbandonedElsewhere(Transaction tx, Subject subject, Call call, String error) {
-        stepOf(tx, subject, call).park(call, Reason.PAYMENT_UNAVAILABLE, error);
+        stepOf(tx, subject, call).park(call, Steps.unavailableElsewhere(rules.step()), error);
     }
 
     @Override
     public void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
-        announceDelay(tx, subject, call, failingFor, nextAttemptIn, false);
-    }
-
-    @Override
-    public void onDelayedElsewhere(
-            Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
-        announceDelay(tx, subject, call, failingFor, nextAttemptIn, true);
-    }
-
-    private void announceDelay(
-            Transaction tx,
-            Subject subject,
-            Call call,
-            Duration failingFor,
-            Duration nextAttemptIn,
-            boolean atPayment) {
-        StepDelayed delay = new StepDelayed(
-                rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis(), atPayment);
-        tx.publish(new Message(subject, call.replay(), false, delay));
+        new OrderWork(tx, subject, call.replay())
+                .publish(new StepDelayed(
+                        rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis()));
     }
 
     @Override
     public Optional<Duration> onFollowUpFailed(
             Transaction tx, Subject subject, Call call, String error, Duration budget) {
-        if (!rules.isRepeatable() || call.operation() != rules.effect().undo) {
+        if (!rules.isRepeatable() || call.operation() != rules.effect().undo || isNote(call)) {
             return Optional.empty();
         }
         Replaying replaying = stepOf(tx, subject, call).replaying();
@@ -227,7 +218,7 @@ public final class StepService implements Caller {
             store.attempt(tx -> {
                 ReversalWaits.remove(tx, wait);
                 Subject order = tx.subject(wait.order());
-                StepWork step = stepOf(new OrderWork(tx, order, wait.replay(), false));
+                StepWork step = stepOf(new OrderWork(tx, order, wait.replay()));
                 if (step.replaying().awaitsReversal(wait.replay())) {
                     long failing = isDown.test(rules.effect().undo)
                             ? step.replaying()
@@ -255,11 +246,7 @@ public final class StepService implements Caller {
     }
 
     private void replay(OrderWork work, Replayed replay) {
-        // A renewal that was asked for before the cold start may have made its hold already.
-        boolean old = Objects.requireNonNull(work.cause()).isOld();
-        Replayed standing = old && replay.renews()
-                ? new Replayed(replay.step(), Replayed.Scope.RETRACE_RENEWAL, replay.holdExpiresAt())
-                : replay;
+        Replayed standing = replay;
         for (Envelope parked : work.tx().takeParked(work.subject().key())) {
             // What an operator has dismissed is not sent again.
             standing = replayIn(new Message(work.subject(), parked))
@@ -294,6 +281,6 @@ public final class StepService implements Caller {
     }
 
     private StepWork stepOf(Transaction tx, Subject subject, Call call) {
-        return stepOf(new OrderWork(tx, subject, call.replay(), false));
+        return stepOf(new OrderWork(tx, subject, call.replay()));
     }
 }

@@ -11,12 +11,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a step remembers of an order until the order has ended. step.proto describes the phases.
  *
- * @param made in {@code DONE}, the key under which the forward call succeeded
+ * @param made the key under which the forward call succeeded, or that is being undone
  * @param request in {@code DONE}, the forward call's request, if the step may have to make it again
  * @param parked the forward call that was given up, or that waits for a reversal
  * @param refused a follow-up that waits for an operator. It is in doubt if its answer could not be used
  * @param hold only payment's changes
- * @param incarnation the store's, when this step last knew all that had been done for the order
  */
 record StepState(
         Phase phase,
@@ -26,45 +25,27 @@ record StepState(
         @Nullable Call refused,
         int endedInReplay,
         Tries tries,
-        Hold hold,
-        int incarnation) {
+        Hold hold) {
     /**
      * What decides whether a hold is made again, and what follows then.
      *
      * @param heldInReplay the replay in which the latest hold was made. Each replay may make one
      * @param confirmed the order stands, so it can neither be stuck nor rejected, and a new hold is captured at once
      * @param reversalFailingSince since when the void that a replay waits for has been failing, on the store's elapsed time, or 0
-     * @param warehouseUnchecked the order is from before a cold start, and only payment's provider has been asked about it
-     * @param adopted the latest hold is older than the replay that took it up, which may therefore still make one
      */
-    record Hold(
-            int heldInReplay,
-            boolean confirmed,
-            long reversalFailingSince,
-            boolean warehouseUnchecked,
-            boolean adopted) {
-        static final Hold NONE = new Hold(0, false, 0, false, false);
+    record Hold(int heldInReplay, boolean confirmed, long reversalFailingSince) {
+        static final Hold NONE = new Hold(0, false, 0);
 
         Hold heldIn(int replay) {
-            return replay == heldInReplay
-                    ? this
-                    : new Hold(replay, confirmed, reversalFailingSince, warehouseUnchecked, adopted);
+            return replay == heldInReplay ? this : new Hold(replay, confirmed, reversalFailingSince);
         }
 
         Hold ofConfirmedOrder() {
-            return new Hold(heldInReplay, true, reversalFailingSince, warehouseUnchecked, adopted);
+            return new Hold(heldInReplay, true, reversalFailingSince);
         }
 
         Hold failingSince(long millis) {
-            return new Hold(heldInReplay, confirmed, millis, warehouseUnchecked, adopted);
-        }
-
-        Hold withWarehouseUnchecked() {
-            return new Hold(heldInReplay, confirmed, reversalFailingSince, true, adopted);
-        }
-
-        Hold adopting(boolean older) {
-            return new Hold(heldInReplay, confirmed, reversalFailingSince, warehouseUnchecked, older);
+            return new Hold(heldInReplay, confirmed, millis);
         }
     }
 

@@ -32,7 +32,7 @@ public final class Stock implements StepRules {
         events.startOn(PaymentAuthorized.class, authorized -> CallRequest.onHoldUntil(authorized.holdExpiresAt()));
         events.on(OrderConfirmed.class, (step, _) -> step.forget());
         events.on(Undeliverable.class, (step, _) -> step.undo());
-        events.on(ShipmentCancelled.class, (step, cancelled) -> step.callOff(cancelled.declined(), false));
+        events.on(ShipmentCancelled.class, (step, _) -> step.undo());
     }
 
     @Override

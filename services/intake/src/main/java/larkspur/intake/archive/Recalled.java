@@ -71,6 +71,8 @@ public final class Recalled {
             whole = Reply.newBuilder().setOrder(order).setRepeated(true);
         } else if (request.hasCancel()) {
             whole = Storefront.refuse(Refusal.NOT_STUCK);
+        } else if (!request.getPaymentToken().isEmpty()) {
+            whole = Storefront.refuse(Refusal.CAPTURE_NOT_FAILED);
         } else if (request.hasDismiss()) {
             whole = Storefront.refuse(Refusal.NOT_DISMISSIBLE);
         } else {

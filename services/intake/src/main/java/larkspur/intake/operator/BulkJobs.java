@@ -1,7 +1,6 @@
 package larkspur.intake.operator;
 
 import com.google.protobuf.ByteString;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
@@ -11,7 +10,6 @@ import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.Interventions;
 import larkspur.intake.orders.LetterNumbers;
-import larkspur.intake.orders.Reconciler;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
 import larkspur.intake.tables.Tables;
@@ -49,15 +47,9 @@ public final class BulkJobs {
         this.backlogs = backlogs;
     }
 
-    /** What a job does with a letter, and how it counts that. It returns false if the job must wait at this letter. */
+    /** What a job does with a letter, and how it counts that. */
     private interface Treatment {
-        boolean apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
-    }
-
-    private enum Taking {
-        DONE,
-        REFUSED,
-        AWAITS_LOOK_UP
+        void apply(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter);
     }
 
     public static Reply.Builder start(Transaction tx, Request request) {
@@ -70,7 +62,9 @@ public final class BulkJobs {
                     .setVerb(stopped ? Verb.STOP : spec.getVerb())
                     .setJob(spec);
             if (book.getEntriesCount() >= KEPT) {
-                ActionLog.keep(tx, removeOldest(book), action);
+                Job oldest = removeOldest(book);
+                AwaitedNotes.forget(tx, oldest);
+                ActionLog.keep(tx, oldest, action);
             }
             long matched = DeadLetters.count(tx, spec.getFilter());
             long lastNumber = LetterNumbers.last(tx);
@@ -82,7 +76,6 @@ public final class BulkJobs {
             }
             long sequence = ActionLog.record(tx, action);
             book.addEntriesBuilder()
-                    .setIncarnation(tx.incarnation())
                     .setLastNumber(lastNumber)
                     .setParkedBy(request.getJobStartedAt())
                     .setJob(Job.newBuilder()
@@ -148,66 +141,46 @@ public final class BulkJobs {
      * whole step, so the job then goes one at a time, and refuses that order without reading it.
      */
     public boolean advance(Transactions store) {
-        return advanceInOrder(store) || advanceAhead(store);
+        boolean counted = store.attempt(BulkJobs::countNoted).orElse(false);
+        return advanceInOrder(store) || counted;
     }
 
     private boolean advanceInOrder(Transactions store) {
         return store.attempt(tx -> advance(tx, ORDERS_AT_A_TIME, BulkJobs::take))
                 .or(() -> store.attempt(tx -> advance(tx, 1, BulkJobs::take)))
-                .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> {
-                    refuse(entry.getJobBuilder());
-                    return true;
-                })))
+                .or(() -> store.attempt(tx -> advance(tx, 1, (_, entry, _) -> refuse(entry.getJobBuilder()))))
                 .orElse(false);
     }
 
-    /**
-     * One order whose look-up never ends must not hold up those after it. So a job that waits at such an order goes round and round
-     * the later letters, and takes those that it can. The rest are counted when the cursor gets to them.
-     */
-    private boolean advanceAhead(Transactions store) {
-        return store.attempt(tx -> advanceAhead(tx, ORDERS_AT_A_TIME, true))
-                .or(() -> store.attempt(tx -> advanceAhead(tx, 1, true)))
-                .or(() -> store.attempt(tx -> advanceAhead(tx, 1, false)))
-                .orElse(false);
-    }
-
-    private boolean advanceAhead(Transaction tx, int most, boolean taking) {
+    /** Returns whether any job has counted an order. One that was stopped counts too, since its wishes stand. */
+    private static boolean countNoted(Transaction tx) {
         JobBook before = book(tx);
-        if (before.getEntriesList().stream().noneMatch(BulkJobs::isRunning)) {
+        if (before.getEntriesList().stream().allMatch(entry -> entry.getAwaiting() == 0)) {
             return false;
         }
         JobBook.Builder book = before.toBuilder();
-        boolean tookAny = false;
+        boolean counted = false;
         for (JobBook.Entry.Builder entry : book.getEntriesBuilderList()) {
-            Job.Builder job = entry.getJobBuilder();
-            int limit = (int) Math.min(most, roomFor(tx, entry));
-            if (limit <= 0 || tookAny) {
-                continue;
+            if (entry.getAwaiting() > 0) {
+                counted |= AwaitedNotes.count(tx, entry);
+                finishIfDone(entry);
             }
-            long done = job.getDone();
-            ByteString from = Collections.max(List.of(entry.getCursor(), entry.getAhead()), BY_KEY);
-            List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), from, limit);
-            for (DeadLetters.Filed letter : letters) {
-                if (taking && !hasTakenAll(job) && isFor(entry, letter)) {
-                    var _ = tryTake(tx, entry, letter);
-                }
-            }
-            entry.setAhead(
-                    letters.size() < limit
-                            ? ByteString.EMPTY
-                            : Bytes.next(letters.getLast().key()));
-            tookAny = job.getDone() > done;
         }
         if (!book.build().equals(before)) {
             Tables.JOB_BOOK.set(tx, book.build());
         }
-        return tookAny;
+        return counted;
     }
 
-    private long roomFor(Transaction tx, JobBook.EntryOrBuilder entry) {
-        return isRunning(entry)
-                ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb())
+    private static void finishIfDone(JobBook.Entry.Builder entry) {
+        if (isRunning(entry) && entry.getPassedAll() && entry.getAwaiting() == 0) {
+            entry.getJobBuilder().setState(Job.State.FINISHED);
+        }
+    }
+
+    private long roomFor(Transaction tx, JobBook.Entry entry) {
+        return isRunning(entry) && !entry.getPassedAll()
+                ? backlogs.roomForJob(tx, entry.getJob().getSpec().getVerb()) - entry.getAwaiting()
                 : 0;
     }
 
@@ -234,31 +207,21 @@ public final class BulkJobs {
         // One more than it may take, so that a job which takes its last order needs no further room to find that out.
         List<DeadLetters.Filed> letters = DeadLetters.find(tx, job.getSpec().getFilter(), entry.getCursor(), limit + 1);
         for (DeadLetters.Filed letter : letters.subList(0, Math.min(limit, letters.size()))) {
-            if (letter.row().getNumber() <= entry.getLastNumber() && !hasTakenAll(job)) {
+            if (letter.row().getNumber() <= entry.getLastNumber() && !hasTakenAll(next)) {
                 if (cameTooLate(entry, letter)) {
                     job.setMatched(job.getMatched() - 1);
-                } else if (!treatment.apply(tx, next, letter)) {
-                    return next.build();
+                } else {
+                    treatment.apply(tx, next, letter);
                 }
             }
             next.setCursor(Bytes.next(letter.key()));
         }
-        if (letters.size() <= limit || hasTakenAll(job)) {
-            job.setState(Job.State.FINISHED);
-        }
+        finishIfDone(next.setPassedAll(letters.size() <= limit || hasTakenAll(next)));
         return next.build();
     }
 
-    private static boolean take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
-        Taking taking = tryTake(tx, entry, letter);
-        if (taking == Taking.REFUSED) {
-            refuse(entry.getJobBuilder());
-        }
-        return taking != Taking.AWAITS_LOOK_UP;
-    }
-
     /** A job counts letters. All of an order's go at once, so they count as done then, and not when the job comes to them. */
-    private static Taking tryTake(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
+    private static void take(Transaction tx, JobBook.Entry.Builder entry, DeadLetters.Filed letter) {
         Job.Builder job = entry.getJobBuilder();
         Verb verb = job.getSpec().getVerb();
         StoredOrder order = StoredOrder.get(tx, letter.order());
@@ -267,21 +230,18 @@ public final class BulkJobs {
                 .filter(each -> isFor(entry, each))
                 .filter(each -> BY_KEY.compare(each.key(), entry.getCursor()) >= 0)
                 .count();
-        if (letters == 0) {
-            return Taking.DONE;
-        }
-        if (Reconciler.holdsUp(verb, order)) {
-            return Taking.AWAITS_LOOK_UP;
+        if (letters == 0 || AwaitedNotes.has(tx, job.build(), letter.order())) {
+            return;
         }
         // A dismissal gives up all that an order is owed, so the operator must have seen each of its letters.
         boolean dropsUnseen = verb == Verb.DISMISS && letters < order.letterCount();
-        if (dropsUnseen
-                || Interventions.apply(verb, order, Math.max(1, entry.getIncarnation()))
-                        .isPresent()) {
-            return Taking.REFUSED;
+        if (dropsUnseen || Interventions.apply(verb, order, "").isPresent()) {
+            refuse(job);
+        } else if (order.awaitsNote()) {
+            AwaitedNotes.add(tx, entry, letter.order(), letters);
+        } else {
+            job.setDone(job.getDone() + letters);
         }
-        job.setDone(job.getDone() + letters);
-        return Taking.DONE;
     }
 
     private static boolean isFor(JobBook.EntryOrBuilder entry, DeadLetters.Filed letter) {
@@ -293,8 +253,9 @@ public final class BulkJobs {
         return entry.getParkedBy() != 0 && letter.row().getParkedAt() > entry.getParkedBy();
     }
 
-    private static boolean hasTakenAll(Job.Builder job) {
-        return job.getDone() + job.getRefused() >= job.getMatched();
+    private static boolean hasTakenAll(JobBook.Entry.Builder entry) {
+        Job.Builder job = entry.getJobBuilder();
+        return job.getDone() + job.getRefused() + entry.getAwaiting() >= job.getMatched();
     }
 
     private static void refuse(Job.Builder job) {

@@ -1,6 +1,5 @@
 package larkspur.intake.operator;
 
-import java.util.List;
 import java.util.Optional;
 import larkspur.intake.orders.Interventions;
 import larkspur.intake.orders.StoredOrder;
@@ -24,29 +23,50 @@ public final class OrderActions {
         Optional<StoredOrder> order = StoredOrder.find(tx, name);
         if (order.isEmpty()) {
             Reply.Builder elsewhere = Storefront.notHere(tx, name);
-            // An archived order accepts a replay, and refuses the other two.
-            if (!repeated && verb == Verb.REPLAY && elsewhere.hasLookup()) {
+            // An archived order accepts a plain replay, and refuses all else.
+            if (!repeated && verb == Verb.REPLAY && request.getPaymentToken().isEmpty() && elsewhere.hasLookup()) {
                 ActionKeys.add(tx, keyed);
             }
             return elsewhere.setRepeated(repeated);
         }
-        if (repeated) {
-            return Storefront.vetted(
-                    Reply.newBuilder().setOrder(order.get().show()).setRepeated(true), List.of(order.get()));
+        if (repeated || request.getWished()) {
+            return outcome(verb, order.get()).setRepeated(repeated);
         }
-        if (order.get().lacksVersion()) {
-            return Storefront.refuse(Refusal.NOT_RECONCILED);
-        }
-        boolean changesNothing = verb == Verb.REPLAY && order.get().letterCount() == 0;
-        Optional<Refusal> refusal = Interventions.apply(verb, order.get(), tx.incarnation());
+        boolean changesNothing =
+                order.get().awaitsNote() || (verb == Verb.REPLAY && order.get().letterCount() == 0);
+        Optional<Refusal> refusal = Interventions.apply(verb, order.get(), request.getPaymentToken());
         if (refusal.isPresent()) {
-            return Storefront.refuse(refusal.get());
+            return refuse(refusal.get(), order.get());
         }
         ActionKeys.add(tx, keyed);
         if (!changesNothing) {
             ActionLog.record(
                     tx, Action.newBuilder().setVerb(verb).setOrder(name).setSequence(request.getAfterAction()));
         }
-        return Reply.newBuilder().setOrder(order.get().show());
+        return outcome(verb, order.get());
+    }
+
+    /** A request that has made its wish only waits for the note. Made again, it could dismiss a dead letter that nobody has seen. */
+    public static Optional<Request> followUp(Request request, Reply reply) {
+        if (reply.getRefusal() != Refusal.NOT_NOTED) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                request.hasReplay() || reply.getRepeated()
+                        ? request
+                        : request.toBuilder().setWished(true).clearActionKey().build());
+    }
+
+    private static Reply.Builder outcome(Verb verb, StoredOrder order) {
+        return verb != Verb.REPLAY && order.awaitsNote()
+                ? refuse(Refusal.NOT_NOTED, order)
+                : Reply.newBuilder().setOrder(order.show());
+    }
+
+    private static Reply.Builder refuse(Refusal refusal, StoredOrder order) {
+        if (refusal == Refusal.NOT_NOTED) {
+            order.awaitChange();
+        }
+        return Storefront.refuse(refusal);
     }
 }

@@ -60,7 +60,9 @@ final class Attempts {
         long failing = failingMillis(order, clock);
         long rounds = (long) backoff.attemptAt(failing) - backoff.attemptAt(order.failingMillis);
         order.version += rounds + clock.getChanges() - order.outageChanges;
-        order.reason = Steps.unavailable(countedStep(order));
+        order.reason = clock.getElsewhere()
+                ? Steps.unavailableElsewhere(countedStep(order))
+                : Steps.unavailable(countedStep(order));
         order.failingMillis = failing;
         long next = clock.getOrigin() + clock.getDownMillis() + backoff.nextAttemptAt(failing) - failing;
         order.nextAttemptAt = clock.getDown() && next > order.countedAt - TICK_SLACK_MILLIS ? next : 0;
@@ -96,7 +98,7 @@ final class Attempts {
 
     /** The order's own call has failed. */
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
-        order.reason = Steps.unavailable(delay.atPayment() ? Step.PAYMENT : countedStep(order));
+        order.reason = Steps.unavailable(countedStep(order));
         order.countedAt = tx.wallMillis();
         order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
         order.nextAttemptAt = delay.nextAttemptAt();

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import larkspur.events.OrderRef;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.KeyRow;
@@ -48,8 +49,30 @@ public final class ClientKeys {
     }
 
     static @Nullable KeyRow find(Transaction tx, Key key) {
-        KeyRow row = Tables.CLIENT_KEYS.get(tx, key.row());
-        return row != null ? row : KeyEpochs.find(tx, key.row());
+        return find(tx, key.row());
+    }
+
+    private static @Nullable KeyRow find(Transaction tx, ByteString name) {
+        KeyRow row = Tables.CLIENT_KEYS.get(tx, name);
+        return row != null ? row : KeyEpochs.find(tx, name);
+    }
+
+    /** The stamp of the order that has this order's key now. */
+    static OptionalLong holderOf(Transaction tx, OrderRef order, ByteString digest) {
+        KeyRow row = find(tx, nameOf(order.key(), digest));
+        return row == null ? OptionalLong.empty() : OptionalLong.of(row.getStamp());
+    }
+
+    /** Gives a key back to the order that a restore had lost, whichever order has it now. */
+    static void takeBack(Transaction tx, OrderRef order, ByteString digest) {
+        Tables.CLIENT_KEYS.put(
+                tx,
+                nameOf(order.key(), digest),
+                KeyRow.newBuilder()
+                        .setStamp(order.stamp())
+                        .setContentLost(true)
+                        .setAcceptedElapsedMillis(tx.elapsedMillis())
+                        .build());
     }
 
     static void open(Transaction tx, Key key, long stamp) {

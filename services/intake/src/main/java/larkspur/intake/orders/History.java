@@ -2,6 +2,7 @@ package larkspur.intake.orders;
 
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.Objects;
 import java.util.Set;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.HistoryEntry;
@@ -10,7 +11,8 @@ import larkspur.intake.v1.Order;
 
 /**
  * Keeps an order's history short and in the order in which things happened. An entry is the milliseconds since the order's
- * acceptance, then 3 bits of step and 4 of outcome.
+ * acceptance, then 3 bits of step and 4 of outcome. The top byte has the rest of the outcome's number, and so the first sixteen
+ * outcomes are stored as every release has stored them.
  */
 final class History {
     static final long[] EMPTY = {};
@@ -23,6 +25,8 @@ final class History {
     private static final int LATEST_KEPT = 9;
     private static final int STEP_BITS = 3;
     private static final int OUTCOME_BITS = 4;
+    private static final int TOP_BYTE_SHIFT = Long.SIZE - Byte.SIZE;
+    private static final long LATEST_TIME = (1L << (TOP_BYTE_SHIFT - STEP_BITS - OUTCOME_BITS)) - 1;
 
     private History() {}
 
@@ -47,15 +51,6 @@ final class History {
         if ((has(order, Outcome.RESERVED) || has(order, Outcome.OUT_OF_STOCK)) && !has(order, Outcome.AUTHORIZED)) {
             stepEnded(order, Step.PAYMENT, Outcome.AUTHORIZED, 0);
         }
-    }
-
-    static boolean wasLastReplayedAt(OrderState order, Step step) {
-        for (int index = order.history.length - 1; index >= 0; index--) {
-            if (outcomeOf(order.history[index]) == Outcome.REPLAYED) {
-                return stepOf(order.history[index]) == step.getNumber();
-            }
-        }
-        return false;
     }
 
     private static boolean has(OrderState order, Outcome outcome) {
@@ -88,7 +83,7 @@ final class History {
         for (long entry : order.history) {
             view.addHistory(HistoryEntry.newBuilder()
                     .setStepValue(stepOf(entry))
-                    .setOutcome(outcomeOf(entry))
+                    .setOutcomeValue(outcomeNumberOf(entry))
                     .setAt(acceptedAt + timeOf(entry)));
         }
     }
@@ -105,11 +100,18 @@ final class History {
     }
 
     private static long entry(Step step, Outcome outcome, long at) {
-        return (at << STEP_BITS | step.getNumber()) << OUTCOME_BITS | outcome.getNumber();
+        return entry(step, outcome.getNumber(), at);
+    }
+
+    static long entry(Step step, int outcome, long at) {
+        long high = (long) (outcome >>> OUTCOME_BITS) << TOP_BYTE_SHIFT;
+        return high
+                | (Math.min(at, LATEST_TIME) << STEP_BITS | step.getNumber()) << OUTCOME_BITS
+                | (outcome & ((1 << OUTCOME_BITS) - 1));
     }
 
     private static long timeOf(long entry) {
-        return entry >>> (STEP_BITS + OUTCOME_BITS);
+        return (entry >>> (STEP_BITS + OUTCOME_BITS)) & LATEST_TIME;
     }
 
     private static int stepOf(long entry) {
@@ -117,6 +119,10 @@ final class History {
     }
 
     private static Outcome outcomeOf(long entry) {
-        return Outcome.forNumber((int) entry & ((1 << OUTCOME_BITS) - 1));
+        return Objects.requireNonNullElse(Outcome.forNumber(outcomeNumberOf(entry)), Outcome.UNRECOGNIZED);
+    }
+
+    private static int outcomeNumberOf(long entry) {
+        return (int) (entry >>> TOP_BYTE_SHIFT) << OUTCOME_BITS | ((int) entry & ((1 << OUTCOME_BITS) - 1));
     }
 }

@@ -1,12 +1,14 @@
 package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import larkspur.events.Decision;
 import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
@@ -23,6 +25,7 @@ import larkspur.rules.RecordWriter;
 import larkspur.rules.Rows;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
+import larkspur.rules.UnreadableException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,15 +62,8 @@ enum OrderLayout implements Layout<OrderState> {
                 .number(order.nextAttemptAt)
                 .number(order.feedEvents)
                 .number(order.replays)
-                .number(order.resumedIn)
-                .number(order.incarnation)
-                .number(order.nextTry());
-        record.flag(order.dismissed)
-                .flag(order.unverified)
-                .flag(order.reconciled)
-                .flag(order.parkedClean)
-                .flag(order.mayRenew)
-                .flag(order.warnedOfVoid);
+                .number(order.resumedIn);
+        record.flag(order.dismissed).flag(order.parkedClean).flag(order.mayRenew);
         record.text(order.trackingNumber).bytes(order.keyDigest).number(order.history.length);
         for (long entry : order.history) {
             record.number(entry);
@@ -75,15 +71,9 @@ enum OrderLayout implements Layout<OrderState> {
         writeAll(order.letters, Letter::toByteString, record);
         writeAll(stepsAfterRenewal(order), Letter::toByteString, record);
         writeAll(eventsAfterRenewal(order), Function.identity(), record);
-        record.number(order.changedIn)
-                .number(order.unchargedIn)
-                .flag(order.countsOnPayment)
-                .number(order.foundEnding.getNumber())
-                .number(order.unsentFromTry)
-                .number(order.replayAskedIn)
-                .flag(order.owesLeap)
-                .flag(order.holdUntimed)
-                .number(order.failingSince);
+        record.flag(order.countsOnPayment).flag(order.holdUntimed).number(order.failingSince);
+        record.bytes(order.wish == null ? ByteString.EMPTY : stored(order.wish).toByteString())
+                .bytes(order.laterFields);
     }
 
     @Override
@@ -107,14 +97,23 @@ enum OrderLayout implements Layout<OrderState> {
         order.feedEvents = record.count();
         order.replays = record.count();
         order.resumedIn = record.count();
-        order.incarnation = record.count();
-        order.parkedBeforeTry = record.count();
+        if (record.format() < 3) {
+            return OldOrders.readRest(order, record);
+        }
         order.dismissed = record.flag();
-        order.unverified = record.flag();
-        order.reconciled = record.flag();
         order.parkedClean = record.flag();
         order.mayRenew = record.flag();
-        order.warnedOfVoid = record.flag();
+        readTextsAndLists(order, record);
+        order.countsOnPayment = record.flag();
+        order.holdUntimed = record.flag();
+        order.failingSince = record.number();
+        order.wish = wishIn(Bytes.decode(OrderRow.Wish.parser(), record.bytes()));
+        order.laterFields = record.bytes();
+        return order;
+    }
+
+    /** Every format has these alike. */
+    static void readTextsAndLists(OrderState order, RecordReader record) {
         order.trackingNumber = record.text();
         order.keyDigest = record.bytes();
         order.history =
@@ -124,18 +123,6 @@ enum OrderLayout implements Layout<OrderState> {
                 order,
                 readAll(record, bytes -> Bytes.decode(Letter.parser(), bytes)),
                 readAll(record, Function.identity()));
-        if (record.format() >= 2) {
-            order.changedIn = record.count();
-            order.unchargedIn = record.count();
-            order.countsOnPayment = record.flag();
-            order.foundEnding = OrderRow.Ending.forNumber(record.count());
-            order.unsentFromTry = record.count();
-            order.replayAskedIn = record.count();
-            order.owesLeap = record.flag();
-            order.holdUntimed = record.flag();
-            order.failingSince = record.number();
-        }
-        return order;
     }
 
     @Override
@@ -154,7 +141,7 @@ enum OrderLayout implements Layout<OrderState> {
         OrderRow.Open open = row.getOpen();
         subject.learn(row.getBasket(), open.getTraceparent());
         OrderState order = new OrderState();
-        order.version = row.getVersion();
+        order.version = OldOrders.versionIn(row);
         order.status = row.getStatus();
         order.step = row.getStep();
         order.reason = row.getReason();
@@ -166,9 +153,7 @@ enum OrderLayout implements Layout<OrderState> {
         order.replays = row.getReplays();
         order.resumedIn = row.getResumedIn();
         order.dismissed = row.getDismissed();
-        order.incarnation = row.getIncarnation();
-        order.unverified = row.getUnverified();
-        order.total = PackedBasket.total(row.getBasket());
+        order.total = row.getTotal() != 0 ? row.getTotal() : PackedBasket.total(row.getBasket());
         order.history = new long[row.getHistoryCount()];
         Arrays.setAll(order.history, row::getHistory);
         order.letters = row.getLettersList();
@@ -181,19 +166,12 @@ enum OrderLayout implements Layout<OrderState> {
         order.countedAt = open.getCountedAt();
         order.nextAttemptAt = open.getNextAttemptAt();
         order.failingSince = open.getFailingSince();
-        order.reconciled = open.getReconciled();
         order.parkedClean = open.getParkedClean();
-        order.parkedBeforeTry = open.getParkedBeforeTry();
         order.mayRenew = open.getMayRenew();
-        order.warnedOfVoid = open.getWarnedOfVoid();
-        order.changedIn = row.getChangedIn();
-        order.owesLeap = row.getOwesLeap();
         order.holdUntimed = row.getHoldUntimed();
-        order.unchargedIn = open.getUnchargedIn();
         order.countsOnPayment = open.getCountsOnPayment();
-        order.foundEnding = open.getFoundEnding();
-        order.unsentFromTry = open.getUnsentFromTry();
-        order.replayAskedIn = open.getReplayAskedIn();
+        order.wish = wishIn(row.getWish());
+        order.laterFields = laterFieldsIn(row);
         loadRenewal(order, open.getAfterRenewalList(), open.getEventsAfterRenewalList());
         return order;
     }
@@ -201,8 +179,10 @@ enum OrderLayout implements Layout<OrderState> {
     @Override
     public void store(Rows rows, Subject subject, @Nullable OrderState state, boolean loaded) {
         OrderState order = Objects.requireNonNull(state, "an order leaves only for the archive, and never from a slot");
-        OrderRow.Builder row = OrderRow.newBuilder()
-                .setBasket(subject.body())
+        OrderRow.Builder row = order.laterFields.isEmpty()
+                ? OrderRow.newBuilder()
+                : Bytes.decode(OrderRow.parser(), order.laterFields).toBuilder();
+        row.setBasket(subject.body())
                 .setVersion(order.version)
                 .setStatus(order.status)
                 .setStep(order.step)
@@ -215,19 +195,21 @@ enum OrderLayout implements Layout<OrderState> {
                 .setReplays(order.replays)
                 .setResumedIn(order.resumedIn)
                 .setDismissed(order.dismissed)
-                .setIncarnation(order.incarnation)
-                .setChangedIn(order.changedIn)
-                .setOwesLeap(order.owesLeap)
-                .setHoldUntimed(order.holdUntimed)
-                .setUnverified(order.unverified);
+                .setHoldUntimed(order.holdUntimed);
         for (long entry : order.history) {
             row.addHistory(entry);
         }
         order.letters.forEach(row::addLetters);
+        if (order.wish != null) {
+            row.setWish(stored(order.wish));
+        }
+        if (!PackedBasket.hasLines(subject.body())) {
+            row.setTotal(order.total);
+        }
         if (order.isFinal()) {
-            row.setKeyDigest(order.keyDigest).setOwedHoldExpiresAt(order.holdExpiresAt);
+            row.clearOpen().setKeyDigest(order.keyDigest).setOwedHoldExpiresAt(order.holdExpiresAt);
         } else {
-            row.setOpen(OrderRow.Open.newBuilder()
+            row.setOpen(row.getOpen().toBuilder()
                     .setKey(ClientKeys.nameOf(subject.key(), order.keyDigest))
                     .setTraceparent(subject.traceparent())
                     .setHoldExpiresAt(order.holdExpiresAt)
@@ -238,20 +220,44 @@ enum OrderLayout implements Layout<OrderState> {
                     .setCountedAt(order.countedAt)
                     .setNextAttemptAt(order.nextAttemptAt)
                     .setFailingSince(order.failingSince)
-                    .setReconciled(order.reconciled)
                     .setParkedClean(order.parkedClean)
-                    .setParkedBeforeTry(order.nextTry())
                     .setMayRenew(order.mayRenew)
-                    .setWarnedOfVoid(order.warnedOfVoid)
-                    .setUnchargedIn(order.unchargedIn)
                     .setCountsOnPayment(order.countsOnPayment)
-                    .setFoundEnding(order.foundEnding)
-                    .setUnsentFromTry(order.unsentFromTry)
-                    .setReplayAskedIn(order.replayAskedIn)
                     .addAllAfterRenewal(stepsAfterRenewal(order))
                     .addAllEventsAfterRenewal(eventsAfterRenewal(order)));
         }
         Tables.ORDERS.put(rows, subject.key(), row.build());
+    }
+
+    /** An older leader may rewrite a row during an upgrade, and must not erase what a later release keeps in it. */
+    private static ByteString laterFieldsIn(OrderRow row) {
+        if (row.getUnknownFields().isEmpty() && row.getOpen().getUnknownFields().isEmpty()) {
+            return ByteString.EMPTY;
+        }
+        OrderRow.Builder later = OrderRow.newBuilder().setUnknownFields(OldOrders.withoutRetiredFields(row));
+        UnknownFieldSet open = OldOrders.withoutRetiredFields(row.getOpen());
+        if (!open.isEmpty()) {
+            later.getOpenBuilder().setUnknownFields(open);
+        }
+        return later.build().toByteString();
+    }
+
+    private static OrderRow.Wish stored(Wish wish) {
+        return OrderRow.Wish.newBuilder()
+                .setDecision(wish.decision().word())
+                .addAllSteps(wish.steps())
+                .build();
+    }
+
+    private static @Nullable Wish wishIn(OrderRow.Wish stored) {
+        if (stored.getDecision().isEmpty()) {
+            return null;
+        }
+        return new Wish(
+                Decision.of(stored.getDecision())
+                        .orElseThrow(() -> new UnreadableException(
+                                "a wish that this version doesn't know: " + stored.getDecision())),
+                List.copyOf(stored.getStepsList()));
     }
 
     private static List<Letter> stepsAfterRenewal(OrderState order) {
@@ -267,9 +273,7 @@ enum OrderLayout implements Layout<OrderState> {
 
     private static void loadRenewal(OrderState order, List<Letter> steps, List<ByteString> events) {
         if (!steps.isEmpty()) {
-            order.renewal = new Renewal(steps.subList(1, steps.size()), events, order.parkedBeforeTry);
-            order.parkedClean = false;
-            order.parkedBeforeTry = 0;
+            order.renewal = new Renewal(steps.subList(1, steps.size()), events);
         }
     }
 

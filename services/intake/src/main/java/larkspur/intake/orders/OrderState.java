@@ -2,12 +2,12 @@ package larkspur.intake.orders;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
+import larkspur.events.Decision;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs.Tally;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import org.jspecify.annotations.Nullable;
@@ -53,17 +53,11 @@ final class OrderState implements Cloneable {
     /** An operator has given up what was still owed on it. */
     boolean dismissed;
 
-    /** Until it is finished: the store's incarnation in which it was last known not to be behind the providers. */
-    int incarnation;
+    @Nullable
+    Wish wish;
 
-    /** Readers have been told that its hold and its charge are unknown. */
-    boolean unverified;
-
-    /** Until it is finished: the store's incarnation in which it last changed. */
-    int changedIn;
-
-    /** It has changed since a cold start, but its version could not leap, since no provider had told the time. */
-    boolean owesLeap;
+    /** The fields of its row that a later release has added, as an encoded row. They are written back as they came. */
+    ByteString laterFields = ByteString.EMPTY;
 
     /** Readers have been told that its hold is unknown, since no provider had told the time. */
     boolean holdUntimed;
@@ -91,32 +85,11 @@ final class OrderState implements Cloneable {
     @Nullable
     Renewal renewal;
 
-    /** The store's incarnation in which a look-up has shown that no capture had been made. Only intake can start one after that. */
-    int unchargedIn;
-
-    /** The providers had done something for it that a cold start may have made the steps forget. */
-    boolean reconciled;
-
-    /** What its latest look-up says of an ending that intake doesn't know. */
-    Ending foundEnding = Ending.NO_ENDING;
-
     /** Its own step parked it, and had no call that may have taken effect. */
     boolean parkedClean;
 
-    /** The count in the first forward key that could have had no effect then, or 0 if that is unknown. */
-    int parkedBeforeTry;
-
-    /** Instead, if an outage kept the step from looking it up: the count in the first forward key that the step had not sent. */
-    int unsentFromTry;
-
-    /** The store's incarnation in which an operator asked for its latest replay, or 0 if that was only retraced. */
-    int replayAskedIn;
-
     /** An operator's replay is under way, and has neither made nor renewed a hold yet. */
     boolean mayRenew;
-
-    /** Its dead letter says, or said until this replay, that it may have been cancelled. */
-    boolean warnedOfVoid;
 
     boolean isFinal() {
         return status == Status.CONFIRMED || status == Status.REJECTED || status == Status.CANCELLED;
@@ -126,26 +99,18 @@ final class OrderState implements Cloneable {
         return status == Status.PENDING || status == Status.REPLAYING;
     }
 
-    /** An order has changed in this incarnation before it is shown or takes a command. */
-    boolean isKnownUncharged() {
-        return unchargedIn == changedIn;
-    }
-
     /** Its money is where it will stay. It may still get a dead letter, but readers see nothing of that. */
     boolean isSettled() {
         return isFinal() && (status == Status.CONFIRMED ? charge == Charge.CHARGED : hold == Hold.NONE);
     }
 
-    /** A restore may have forgotten that its customer was told so. */
-    boolean mayHaveBeenRejected() {
-        return foundEnding == Ending.CARD_DECLINED
-                || foundEnding == Ending.STEP_REJECTED
-                || foundEnding == Ending.RENEWAL_DECLINED;
+    boolean wishes(Decision decision) {
+        return wish != null && wish.decision() == decision;
     }
 
-    /** The {@link #parkedBeforeTry} of its step or its renewal. Only one of them can have parked it. */
-    int nextTry() {
-        return renewal == null ? parkedBeforeTry : renewal.parkedBeforeTry();
+    /** Whether the steps' news may still decide how it ends. A wish to cancel is never withdrawn, so it has decided that already. */
+    boolean isUndecided() {
+        return !isFinal() && !wishes(Decision.CANCELLED);
     }
 
     boolean isRenewing() {
@@ -159,7 +124,7 @@ final class OrderState implements Cloneable {
 
     /** It is final, nothing is owed on it, and no operator is needed. */
     boolean isFinished() {
-        return tally() == Tally.FINISHED && letters.isEmpty() && holdExpiresAt == 0 && !owesLeap;
+        return tally() == Tally.FINISHED && letters.isEmpty() && holdExpiresAt == 0 && wish == null;
     }
 
     Tally tally() {
@@ -194,15 +159,8 @@ final class OrderState implements Cloneable {
         failingSince = 0;
         countsOnPayment = false;
         renewal = null;
-        unchargedIn = 0;
-        reconciled = false;
-        foundEnding = Ending.NO_ENDING;
         parkedClean = false;
-        parkedBeforeTry = 0;
-        unsentFromTry = 0;
-        replayAskedIn = 0;
         mayRenew = false;
-        warnedOfVoid = false;
         if (!hasHoldThatMayLapse()) {
             holdExpiresAt = 0;
         }

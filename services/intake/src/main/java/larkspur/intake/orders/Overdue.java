@@ -37,7 +37,7 @@ final class Overdue {
         Transaction tx = order.tx();
         boolean heard = order.hasHeardTime();
         boolean untimed = !heard && state.hasHoldThatMayLapse() && state.holdExpiresAt != 0;
-        if (untimed != state.holdUntimed || (state.owesLeap && heard)) {
+        if (untimed != state.holdUntimed) {
             order.change(next -> next.holdUntimed = untimed);
         }
         // Unknown is true whatever the provider's clock says. Only its answer to a void makes it none.

@@ -7,12 +7,11 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import larkspur.events.Events;
-import larkspur.events.Holds;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
-import larkspur.events.OrderEvent.FoundCalledOff;
 import larkspur.events.OrderEvent.HoldReleased;
 import larkspur.events.OrderEvent.HoldRenewed;
+import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
@@ -30,7 +29,6 @@ import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Message;
@@ -60,8 +58,7 @@ public final class Progress {
             Undeliverable.class,
             ShipmentBooked.class,
             StepParked.class,
-            HoldRenewed.class,
-            FoundCalledOff.class));
+            HoldRenewed.class));
 
     private final Reactions reactions = new Reactions();
 
@@ -71,19 +68,19 @@ public final class Progress {
         reactions.on(ShipmentBooked.class, Bookings::booked);
         on(PaymentCaptured.class, (order, _) -> captured(order));
         on(HoldRenewed.class, (order, renewed) -> Replays.renewed(order, renewed.holdExpiresAt()));
-        on(FoundCalledOff.class, (order, found) -> Rejections.calledOff(order, found.declined()));
-        reactions.on(PaymentDeclined.class, Rejections::declined);
-        reactions.on(
+        on(Noted.class, (order, noted) -> Wishes.noted(order, noted.decision()));
+        on(PaymentDeclined.class, (order, _) -> Rejections.declined(order));
+        on(
                 OutOfStock.class,
-                (work, _) -> Rejections.turnedDown(work, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
-        reactions.on(
+                (order, _) -> Rejections.turnedDown(order, Step.STOCK, Outcome.OUT_OF_STOCK, Reason.OUT_OF_STOCK));
+        on(
                 Undeliverable.class,
-                (work, _) -> Rejections.turnedDown(work, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
+                (order, _) -> Rejections.turnedDown(order, Step.SHIPPING, Outcome.UNDELIVERABLE, Reason.UNDELIVERABLE));
         onFresh(StepDelayed.class, (order, delay) -> {
             Attempts.noteBudget(order.tx(), retryBudget.get());
             delayed(order, delay);
         });
-        reactions.on(StepParked.class, Progress::parked);
+        onFresh(StepParked.class, Progress::parked);
         reactions.on(FollowUpParked.class, Progress::followUpParked);
         onFresh(HoldReleased.class, (order, _) -> holdReleased(order));
         reactions.on(OutageTicked.class, (work, tick) -> Attempts.tick(work.tx(), tick));
@@ -95,6 +92,7 @@ public final class Progress {
 
     /** Intake itself could not handle an event. */
     public static void parkedHere(Transaction tx, Message event, String error) {
+        Events.refuseToParkNote(event);
         StoredOrder order = StoredOrder.get(tx, event.subject());
         order.change(state -> {
             DeadLetters.file(order, state, Step.DONE, Reason.PROCESSING_ERROR, error, false);
@@ -102,7 +100,6 @@ public final class Progress {
                 stick(order, state, Reason.PROCESSING_ERROR);
             }
         });
-        Reconciler.checkUntilAnswered(order);
     }
 
     /** The dead letter that an event would file, if it can be read. */
@@ -120,22 +117,11 @@ public final class Progress {
         }
     }
 
-    /** Keeps a step's news for a replay. */
-    static void parkNews(StoredOrder order, Message news, Step step, Reason reason, String error) {
-        order.tx().park(news);
-        order.change(state -> {
-            DeadLetters.file(order, state, Step.DONE, reason, error, false);
-            reach(order, state, step);
-            stick(order, state, reason);
-        });
-        Reconciler.checkUntilAnswered(order);
-    }
-
     private <E extends OrderEvent> void on(Class<E> type, BiConsumer<StoredOrder, E> handler) {
         reactions.on(type, (work, event) -> handler.accept(StoredOrder.get(work.tx(), work.subject()), event));
     }
 
-    /** For news that later steps can overtake. A settled order never changes, since no restore would give it a higher version. */
+    /** For news that later steps can overtake. A settled order's history is complete without it. */
     private <E extends OrderEvent> void untilSettled(Class<E> type, BiConsumer<StoredOrder, E> handler) {
         on(type, (order, event) -> {
             if (!order.state().isSettled()) {
@@ -164,13 +150,7 @@ public final class Progress {
             if (state.hold == Hold.UNKNOWN && !state.isRenewing()) {
                 state.hold = Hold.HELD;
             }
-            if (state.step == Step.PAYMENT && !Holds.hasExpired(authorized.holdExpiresAt(), order.providerMillis())) {
-                state.mayRenew = false;
-            }
-            if (state.foundEnding == Ending.CARD_DECLINED) {
-                state.foundEnding = Ending.NO_ENDING;
-            }
-            // An expiry that is known already came from a renewal or a look-up, and is newer.
+            // An expiry that is known already came from a renewal, and is newer.
             if (state.holdExpiresAt == 0) {
                 state.holdExpiresAt = authorized.holdExpiresAt();
             }
@@ -219,19 +199,8 @@ public final class Progress {
         }
     }
 
-    private static void parked(OrderWork work, StepParked parked) {
-        StoredOrder order = StoredOrder.get(work.tx(), work.subject());
-        if (isStale(order, work.replay())) {
-            return;
-        }
-        boolean outage =
-                parked.reason() == Reason.PAYMENT_UNAVAILABLE || parked.reason() == Reason.WAREHOUSE_UNAVAILABLE;
-        if (outage && work.reconcile() && Reconciler.keepsFromSticking(order, work, parked.step())) {
-            return;
-        }
-        if (parked.step() != Step.PAYMENT
-                && (parked.holdVoided() || parked.reason() == Reason.HOLD_EXPIRED)
-                && Replays.mayRenew(order, parked.holdVoided())) {
+    private static void parked(StoredOrder order, StepParked parked) {
+        if (parked.step() != Step.PAYMENT && parked.reason() == Reason.HOLD_EXPIRED && Replays.mayRenew(order)) {
             order.change(state -> reach(order, state, parked.step()));
             Replays.renew(order, List.of(DeadLetters.letter(parked.step(), parked.reason(), true)), List.of());
             return;
@@ -240,30 +209,13 @@ public final class Progress {
             DeadLetters.file(order, state, parked.step(), parked.reason(), parked.error(), true);
             reach(order, state, parked.step());
             stick(order, state, parked.reason());
-            // A step that has not looked the order up can't say which keys are unused.
-            int nextTry = work.reconcile() && !state.isRenewing() ? 0 : parked.nextTry();
-            if (state.renewal != null) {
-                state.renewal = state.renewal.parkedBefore(parked.step() == Step.PAYMENT ? nextTry : 0);
-            } else if (parked.step() == state.step) {
-                // While this news waited for a look-up, payment may have reported its call in doubt to be voided.
-                state.parkedClean = parked.clean() || (state.step == Step.PAYMENT && state.hold == Hold.NONE);
-                state.parkedBeforeTry = nextTry;
-                state.unsentFromTry = outage && work.reconcile() ? parked.nextTry() : 0;
-            }
-            if (!work.reconcile() && state.mayHaveBeenRejected()) {
-                // The step has seen its provider's ledger, and would have taken up a rejection from before the restore.
-                state.foundEnding = Ending.NO_ENDING;
+            if (!state.isRenewing() && parked.step() == state.step) {
+                state.parkedClean = parked.clean();
             }
             if (parked.step() == Step.PAYMENT && parked.clean()) {
                 state.hold = Hold.NONE;
             }
         });
-        if (work.reconcile()) {
-            // The step could not look the order up, so it is stuck as one in an old copy is.
-            Reconciler.doubt(order);
-            Reconciler.voidIfUnbooked(order);
-        }
-        Reconciler.checkUntilAnswered(order);
     }
 
     private static void followUpParked(OrderWork work, FollowUpParked parked) {
@@ -281,7 +233,6 @@ public final class Progress {
                 state.hold = Hold.UNKNOWN;
             }
         });
-        Reconciler.checkUntilAnswered(order);
     }
 
     static void reach(StoredOrder order, OrderState state, Step step) {
@@ -302,11 +253,7 @@ public final class Progress {
             state.reason = reason;
             state.nextAttemptAt = 0;
             state.parkedClean = false;
-            state.parkedBeforeTry = 0;
-            state.unsentFromTry = 0;
-            state.renewal = state.renewal == null ? null : state.renewal.parkedBefore(0);
             state.mayRenew = false;
-            state.warnedOfVoid = false;
         }
     }
 }

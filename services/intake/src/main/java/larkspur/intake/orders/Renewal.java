@@ -10,10 +10,5 @@ import larkspur.intake.v1.OrderRow.Letter;
  *
  * @param steps the warehouse's parked work, which is taken up once the new hold stands
  * @param events intake's own parked envelopes, likewise
- * @param parkedBeforeTry if payment has given up: the count in the first key under which it can have made no hold. Otherwise 0
  */
-record Renewal(List<Letter> steps, List<ByteString> events, int parkedBeforeTry) {
-    Renewal parkedBefore(int nextTry) {
-        return new Renewal(steps, events, nextTry);
-    }
-}
+record Renewal(List<Letter> steps, List<ByteString> events) {}

@@ -5,18 +5,20 @@ import java.util.Collection;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import larkspur.events.CallRequest;
 import larkspur.events.Events;
 import larkspur.events.Holds;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.Replayed.Scope;
 import larkspur.events.OrderEvent.ShipmentBooked;
+import larkspur.events.PackedBasket;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
 import larkspur.intake.v1.Charge;
 import larkspur.intake.v1.HistoryEntry.Outcome;
 import larkspur.intake.v1.Hold;
-import larkspur.intake.v1.OrderRow.Ending;
 import larkspur.intake.v1.OrderRow.Letter;
 import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
@@ -29,17 +31,11 @@ import larkspur.rules.v1.Envelope;
 final class Replays {
     private Replays() {}
 
-    /** No operator has asked, but the providers show that the order went on at a time which a restore has forgotten. */
-    static void retrace(StoredOrder order) {
-        replay(order, 0);
-    }
-
-    /** @param askedIn the store's incarnation in which an operator asked */
-    static void replay(StoredOrder order, int askedIn) {
+    /** @param paymentToken a new one with which to authorize a failed capture again, or "" */
+    static void replay(StoredOrder order, String paymentToken) {
         if (order.state().letters.isEmpty()) {
             return;
         }
-        boolean asked = askedIn != 0;
         boolean stuck = order.state().status == Status.STUCK;
         Map<Step, Letter> letters = new EnumMap<>(Step.class);
         order.state().letters.forEach(letter -> letters.put(letter.getStep(), letter));
@@ -56,12 +52,8 @@ final class Replays {
         }
         // Payment could not handle the dismissal, which stands: the money may have been collected by other means.
         boolean dismissAgain = order.state().dismissed && letters.remove(Step.PAYMENT) != null;
-        boolean mayRenew = stuck && asked && !order.state().isRenewing();
-        // It may have ended since its copy. A step finds that out before it asks for a hold.
-        boolean renew = mayRenew
-                && !Reconciler.isBehind(order)
-                && order.state().foundEnding != Ending.STEP_REJECTED
-                && needsRenewal(order, letters.values(), own);
+        boolean mayRenew = stuck && !order.state().isRenewing();
+        boolean renew = mayRenew && needsRenewal(order, letters.values(), own);
         order.change(state -> {
             DeadLetters.removeAll(order, state);
             if (!state.isSettled()) {
@@ -70,17 +62,10 @@ final class Replays {
             if (stuck) {
                 state.status = Status.REPLAYING;
                 state.replays++;
-                state.replayAskedIn = askedIn;
-                // After a restore, payment may take up a hold that it had forgotten instead of making one. But a job
-                // from before the restore may have made that very hold.
-                boolean mayAdopt =
-                        askedIn == order.tx().incarnation() && (state.reconciled || Reconciler.isBehind(order));
-                state.mayRenew = mayRenew && (state.step != Step.PAYMENT || mayAdopt);
+                // A replay at payment makes its one hold there.
+                state.mayRenew = mayRenew && state.step != Step.PAYMENT;
                 Attempts.restart(order.tx(), state);
-            } else if (asked
-                    && state.status == Status.CONFIRMED
-                    && !state.isSettled()
-                    && letters.containsKey(Step.PAYMENT)) {
+            } else if (state.status == Status.CONFIRMED && !state.isSettled() && letters.containsKey(Step.PAYMENT)) {
                 // Payment makes one hold in each replay, should the capture find the last one gone.
                 state.replays++;
             }
@@ -97,22 +82,22 @@ final class Replays {
         if (dismissAgain) {
             announce(order, Step.PAYMENT, Scope.DISMISS, false);
         }
+        if (!paymentToken.isEmpty() && letters.remove(Step.PAYMENT) != null) {
+            CallRequest authorization = CallRequest.toPay(
+                    order.state().total, PackedBasket.currency(order.subject().body()), paymentToken);
+            order.publish(
+                    new Replayed(Step.PAYMENT, Scope.FOLLOW_UPS, OptionalLong.empty(), Optional.of(authorization)));
+        }
         for (Letter letter : letters.values()) {
             Scope resuming =
-                    letter.getStep() == Step.PAYMENT && order.state().isRenewing() ? renewalScope(order) : Scope.RESUME;
+                    letter.getStep() == Step.PAYMENT && order.state().isRenewing() ? Scope.RENEW_HOLD : Scope.RESUME;
             announce(order, letter.getStep(), stuck && letter.getForward() ? resuming : Scope.FOLLOW_UPS, false);
         }
     }
 
-    /**
-     * Whether a step that finds the hold at its end gets a new one. An old copy of the order may predate its cancellation, so a
-     * hold that was voided is replaced only for an operator who was told so.
-     */
-    static boolean mayRenew(StoredOrder order, boolean voided) {
-        return order.state().mayRenew
-                && (!voided || order.state().warnedOfVoid)
-                && order.state().letters.isEmpty()
-                && order.state().changedIn == order.tx().incarnation();
+    /** Whether a step that finds the hold at its end gets a new one. */
+    static boolean mayRenew(StoredOrder order) {
+        return order.state().mayRenew && order.state().letters.isEmpty();
     }
 
     /** Renews the hold in the course of a replay, and then takes up these steps' parked work and these events of intake's. */
@@ -120,18 +105,12 @@ final class Replays {
         order.change(state -> {
             state.mayRenew = false;
             state.renewal =
-                    new Renewal(parked, own.stream().map(Envelope::toByteString).toList(), 0);
+                    new Renewal(parked, own.stream().map(Envelope::toByteString).toList());
             state.parkedClean = false;
-            state.parkedBeforeTry = 0;
             Attempts.carryOn(order.tx(), state);
             showAhead(state, Step.PAYMENT, true);
         });
-        announce(order, Step.PAYMENT, renewalScope(order), false);
-    }
-
-    /** A replay that was asked for before the cold start may have made its one hold already. */
-    private static Scope renewalScope(StoredOrder order) {
-        return order.state().replayAskedIn == order.tx().incarnation() ? Scope.RENEW_HOLD : Scope.RETRACE_RENEWAL;
+        announce(order, Step.PAYMENT, Scope.RENEW_HOLD, false);
     }
 
     static void renewed(StoredOrder order, long holdExpiresAt) {
@@ -144,14 +123,11 @@ final class Replays {
             state.holdExpiresAt = holdExpiresAt;
             state.resumedIn = state.replays;
             state.renewal = null;
-            if (state.foundEnding == Ending.RENEWAL_DECLINED) {
-                state.foundEnding = Ending.NO_ENDING;
-            }
             if (state.isMoving()) {
                 Attempts.carryOn(order.tx(), state);
             }
         });
-        if (renewal != null) {
+        if (renewal != null && order.state().isUndecided()) {
             renewal.events().forEach(event -> order.tx().redeliver(Bytes.decode(Envelope.parser(), event)));
             for (Letter letter : renewal.steps()) {
                 announce(order, letter.getStep(), letter.getForward() ? Scope.RESUME : Scope.FOLLOW_UPS, true);
@@ -171,7 +147,7 @@ final class Replays {
         if (onHold.stream().anyMatch(letter -> letter.getReason() == Reason.HOLD_EXPIRED)) {
             return true;
         }
-        // The step will have asked for the time before it calls, and has the hold renewed then.
+        // The step waits for the time before it calls, and has the hold renewed then.
         if (!order.knowsProviderTime()) {
             return false;
         }

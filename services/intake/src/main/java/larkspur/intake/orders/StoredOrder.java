@@ -9,15 +9,18 @@ import larkspur.events.OrderEvent;
 import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.PackedBasket;
+import larkspur.events.v1.Basket;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.Copy;
 import larkspur.intake.v1.FeedEvent;
+import larkspur.intake.v1.Hold;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderName;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Status;
 import larkspur.rules.Bytes;
 import larkspur.rules.Layout;
 import larkspur.rules.Subject;
@@ -25,10 +28,6 @@ import larkspur.rules.Transaction;
 
 /** An order in a transaction. Every change goes through {@link #change}, which keeps its version, its counts and the feed in step. */
 public final class StoredOrder {
-    /** Two readings of the provider's clock may be out of order by less than this. */
-    private static final long CLOCK_SLACK_MILLIS = 5000;
-
-    private static final long DAY_MILLIS = 86_400_000;
 
     private final Transaction tx;
     private final Subject subject;
@@ -51,20 +50,34 @@ public final class StoredOrder {
         Subject subject = tx.newSubject(ref.key());
         subject.learn(request.getBasket().toByteString(), request.getTraceparent());
         OrderState state = new OrderState();
-        state.version = 1;
         state.total = PackedBasket.total(subject.body());
         state.keyDigest = keyDigest;
-        state.incarnation = tx.incarnation();
-        state.changedIn = tx.incarnation();
         state.stampAheadMillis = Stamps.millis(ref.stamp()) - tx.wallMillis();
+        return new StoredOrder(tx, subject, state).insert(request.getBasket(), fed);
+    }
+
+    /** Brings back, as pending, an order that a restore has lost. Its basket has only the currency, and no lines or address. */
+    static StoredOrder createLost(
+            Transaction tx, OrderRef ref, long total, String currency, ByteString keyDigest, boolean fed) {
+        Basket basket = Basket.newBuilder().setCurrency(currency).build();
+        Subject subject = tx.subject(ref.key());
+        subject.learn(basket.toByteString(), "");
+        OrderState state = new OrderState();
+        state.total = total;
+        state.keyDigest = keyDigest;
+        Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), ref.stamp()));
+        return new StoredOrder(tx, subject, state).insert(basket, fed);
+    }
+
+    private StoredOrder insert(Basket basket, boolean fed) {
+        state.version = 1;
         Attempts.restart(tx, state);
-        StoredOrder order = new StoredOrder(tx, subject, state);
         if (fed) {
-            order.announce(Milestones.placed(request.getBasket(), state.total));
+            announce(Milestones.placed(basket, state.total));
         }
-        Tables.ORDERS.insert(tx, ref.key(), OrderRow.getDefaultInstance());
-        order.write();
-        return order;
+        Tables.ORDERS.insert(tx, subject.key(), OrderRow.getDefaultInstance());
+        write();
+        return this;
     }
 
     static StoredOrder get(Transaction tx, Subject subject) {
@@ -121,6 +134,15 @@ public final class StoredOrder {
         return state.letters.size();
     }
 
+    /** Whether a cancellation or a dismissal has been accepted, and has not taken effect yet. */
+    public boolean awaitsNote() {
+        return state.wish != null;
+    }
+
+    public Status status() {
+        return state.status;
+    }
+
     long providerMillis() {
         return tx.providerMillis(subject);
     }
@@ -133,12 +155,6 @@ public final class StoredOrder {
         return tx.hasHeardTime(subject);
     }
 
-    /** Whether it can't be shown, since its first version after a cold start must be the time, and no provider has told that. */
-    public boolean lacksVersion() {
-        return (state.owesLeap || (!state.isFinished() && !state.isSettled() && state.changedIn != tx.incarnation()))
-                && !hasHeardTime();
-    }
-
     /** The time of day as the history counts it. */
     long age() {
         return Math.max(0, tx.wallMillis() - acceptedAt(ref(), state.stampAheadMillis));
@@ -146,7 +162,6 @@ public final class StoredOrder {
 
     void change(Consumer<OrderState> change) {
         Backlogs.Tally tally = state.tally();
-        boolean wasFinished = state.isFinished();
         boolean wasSettled = state.isSettled();
         int entries = state.history.length;
         OrderState before = state;
@@ -155,34 +170,17 @@ public final class StoredOrder {
             state = before.clone();
         }
         Attempts.settle(tx, subject.key(), state);
-        // An old copy of a replaying order may predate its cancellation, and a renewal would then revive it.
-        state.mayRenew &= state.changedIn == tx.incarnation();
         change.accept(state);
         if (!wasSettled && state.isSettled()) {
             History.complete(state);
         }
-        // A finished order is not looked at after a restore, so a version that showed nothing new would be seen to
-        // fall.
-        boolean shows = !wasSettled || state.history.length != entries;
-        if (shows) {
+        // Readers see nothing of a settled order's dead letters.
+        if (!wasSettled || state.history.length != entries) {
             state.version++;
         }
-        state.owesLeap |= shows && !wasFinished && state.changedIn != tx.incarnation();
-        if (state.owesLeap && hasHeardTime()) {
-            state.version = versionAfterColdStart(state.version);
-            state.owesLeap = false;
-        }
         state.holdUntimed &= state.hasHoldThatMayLapse();
-        state.changedIn = tx.incarnation();
         if (state.isFinal()) {
             state.close();
-        }
-        if (state.isFinished()) {
-            state.incarnation = 0;
-            state.changedIn = 0;
-            state.unverified = false;
-        } else if (wasFinished) {
-            state.incarnation = tx.incarnation();
         }
         if (state.feedEvents > 0) {
             Milestones.between(before, state).forEach(this::announce);
@@ -191,15 +189,11 @@ public final class StoredOrder {
         write();
     }
 
-    /**
-     * The state may be an old copy, whose next versions readers have already seen. No order changes once a millisecond for long, so
-     * the time is above all of them, also if the copy was restored before. If a wrong clock has put the version
-     * above the time, whole days are added, so that later cold starts still give higher versions.
-     */
-    private long versionAfterColdStart(long version) {
-        long now = providerMillis();
-        long lead = version - now;
-        return lead < CLOCK_SLACK_MILLIS ? Math.max(version, now) : now + (lead / DAY_MILLIS + 1) * DAY_MILLIS;
+    /** For a change that shows in no answer, count or event. */
+    void changeUnseen(Consumer<OrderState> change) {
+        state = state.clone();
+        change.accept(state);
+        write();
     }
 
     private void write() {
@@ -219,15 +213,10 @@ public final class StoredOrder {
     }
 
     void publish(OrderEvent event) {
-        work().publish(event);
+        new OrderWork(tx, subject, state.replays).publish(event);
     }
 
-    OrderWork work() {
-        boolean reconcile = state.incarnation != tx.incarnation() || state.reconciled;
-        return new OrderWork(tx, subject, state.replays, reconcile && !state.isFinal());
-    }
-
-    void awaitChange() {
+    public void awaitChange() {
         tx.awaitChange(subject);
         Attempts.awaitChange(tx, subject.key(), state);
     }
@@ -239,7 +228,6 @@ public final class StoredOrder {
 
     /** For a caller that has the order's customer and id at hand. */
     Order show(String customer, String id) {
-        Reconciler.check(this);
         Overdue.note(this);
         return view(subject, customer, id, Attempts.settled(tx, subject.key(), state));
     }
@@ -270,8 +258,8 @@ public final class StoredOrder {
                 .setAttempt(Attempts.current(subject.key(), state))
                 .setNextAttemptAt(state.nextAttemptAt)
                 .setReason(state.reason)
-                .setHold(Reconciler.shownHold(state))
-                .setCharge(Reconciler.shownCharge(state))
+                .setHold(state.holdUntimed ? Hold.UNKNOWN : state.hold)
+                .setCharge(state.charge)
                 .setTrackingNumber(state.trackingNumber);
         History.show(state, acceptedAt, view);
         return view.build();

@@ -59,12 +59,12 @@ public final class Storefront {
         // The key comes before the limit: an order that exists must never be told that it was refused.
         KeyRow used = ClientKeys.find(tx, key);
         if (used != null) {
-            if (used.getTokenDigest() != key.tokenDigest()) {
+            if (!used.getContentLost() && used.getTokenDigest() != key.tokenDigest()) {
                 return refuse(Refusal.KEY_REUSED);
             }
             OrderRef earlier = OrderRef.of(request.getCustomer(), used.getStamp());
             return StoredOrder.find(tx, earlier)
-                    .map(order -> vetted(repeat(request, order.show()), List.of(order)))
+                    .map(order -> repeat(request, order.show()))
                     .orElseGet(() -> lookUp(ArchiveLookups.lookup(tx, earlier).orElseThrow()));
         }
         if (request.getRepeatOnly()) {
@@ -125,8 +125,10 @@ public final class Storefront {
         return false;
     }
 
+    /** An order whose basket a restore has lost is returned whatever the content, since a refusal would invite a new key. */
     public static Reply.Builder repeat(PlaceOrder request, Order earlier) {
-        return Bytes.decode(Basket.parser(), earlier.getBasket()).equals(request.getBasket())
+        Basket basket = Bytes.decode(Basket.parser(), earlier.getBasket());
+        return basket.getLinesCount() == 0 || basket.equals(request.getBasket())
                 ? Reply.newBuilder().setOrder(earlier).setRepeated(true)
                 : refuse(Refusal.KEY_REUSED);
     }
@@ -139,8 +141,8 @@ public final class Storefront {
         }
         Order view = order.get()
                 .show(request.getOrder().getCustomer(), request.getOrder().getId());
-        Reply.Builder reply = vetted(Reply.newBuilder().setOrder(view), List.of(order.get()));
-        if (reply.hasOrder() && Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
+        Reply.Builder reply = Reply.newBuilder().setOrder(view);
+        if (Long.compareUnsigned(view.getVersion(), request.getAfterVersion()) <= 0) {
             order.get().awaitChange();
             Overdue.millisUntilNext(order.get()).ifPresent(reply::setChangesInMillis);
         }
@@ -178,28 +180,12 @@ public final class Storefront {
         }
         long oldest = room.hasOverflowed() ? newest.getLast().ref().stamp() : Long.MIN_VALUE;
         if (!ArchiveLookups.reach(tx, oldest)) {
-            return vetted(page(request, orders), newest);
+            return page(request, orders);
         }
         ByteString prefix = OrderRef.prefixOf(request.getCustomer());
-        return vetted(
-                Reply.newBuilder()
-                        .setOrders(OrderPage.newBuilder().addAllOrders(orders))
-                        .setLookup(
-                                ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted)),
-                newest);
-    }
-
-    /** After a cold start, the orders that a reply shows may have ended in a time which a restore has forgotten. */
-    public static Reply.Builder vetted(Reply.Builder reply, List<StoredOrder> shown) {
-        for (StoredOrder order : shown) {
-            if (Reconciler.withholds(order) && !reply.hasRefusal()) {
-                return refuse(Refusal.NOT_RECONCILED).setProvisional(true);
-            }
-            if (Reconciler.mayHaveEnded(order)) {
-                reply.setProvisional(true);
-            }
-        }
-        return reply;
+        return Reply.newBuilder()
+                .setOrders(OrderPage.newBuilder().addAllOrders(orders))
+                .setLookup(ArchiveLookups.lookup(tx, from.isEmpty() ? prefix : from, Bytes.after(prefix), wanted));
     }
 
     /** An order beyond the page shows that there is another page. */

@@ -17,7 +17,6 @@ import larkspur.intake.v1.LetterCounts;
 import larkspur.intake.v1.LetterRow;
 import larkspur.intake.v1.LoanBook;
 import larkspur.intake.v1.OrderRow;
-import larkspur.intake.v1.ReconcileSweep;
 import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
@@ -54,8 +53,6 @@ public final class Tables {
 
     public static final Cell<LetterCounts> LETTER_COUNTS = new Cell<>('n', LetterCounts.getDefaultInstance());
 
-    public static final Cell<ReconcileSweep> RECONCILE_SWEEP = new Cell<>('u', ReconcileSweep.getDefaultInstance());
-
     // Operators.
 
     /** Newest first. */
@@ -64,6 +61,9 @@ public final class Tables {
     public static final Cell<UInt64Value> ACTION_COUNT = new Cell<>('b', UInt64Value.getDefaultInstance());
 
     public static final Cell<JobBook> JOB_BOOK = new Cell<>('j', JobBook.getDefaultInstance());
+
+    /** By job and order: how many of its letters the job counts once the order's wish has been noted. */
+    public static final Table<UInt64Value> AWAITED_NOTES = new Table<>('s', UInt64Value.getDefaultInstance());
 
     // The backlog.
 

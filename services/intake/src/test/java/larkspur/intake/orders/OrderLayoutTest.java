@@ -3,15 +3,19 @@ package larkspur.intake.orders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import larkspur.events.Decision;
 import larkspur.events.OrderRef;
 import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.Reason;
 import larkspur.events.v1.Step;
+import larkspur.intake.v1.HistoryEntry;
+import larkspur.intake.v1.Order;
 import larkspur.intake.v1.OrderRow;
 import larkspur.intake.v1.Status;
 import larkspur.rules.RecordReader;
@@ -20,6 +24,8 @@ import larkspur.rules.Rows;
 import larkspur.rules.Subject;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fields are found by reflection, so a new one fails here until both stored forms have it. */
 class OrderLayoutTest {
@@ -50,21 +56,86 @@ class OrderLayoutTest {
         }
     }
 
+    @Test
+    void aLaterReleasesFieldsOutlastARewriteAndRetiredOnesDoNot() {
+        OrderRow.Builder later =
+                OrderRow.newBuilder().setUnknownFields(field(999)).mergeUnknownFields(field(21));
+        later.getOpenBuilder().setUnknownFields(field(998)).mergeUnknownFields(field(19));
+        Subject subject = new Subject(KEY);
+        later.getOpenBuilder().setKey(ByteString.copyFromUtf8("a key's name"));
+
+        OrderRow rewritten = stored(subject, OrderLayout.stateIn(later.build(), subject));
+
+        assertThat(rewritten.getUnknownFields()).isEqualTo(field(999));
+        assertThat(rewritten.getOpen().getUnknownFields()).isEqualTo(field(998));
+    }
+
+    @Test
+    void anOrderThatAnEarlierReleaseShowedAsUnknownGetsAHigherVersionOnce() {
+        Subject subject = new Subject(KEY);
+        OrderRow old = OrderRow.newBuilder()
+                .setVersion(1_800_000_000_000L)
+                .setUnverified(true)
+                .build();
+
+        OrderState loaded = OrderLayout.stateIn(old, subject);
+
+        assertThat(loaded.version).isEqualTo(old.getVersion() + 1);
+        assertThat(OrderLayout.stateIn(stored(subject, loaded), subject).version)
+                .isEqualTo(loaded.version);
+    }
+
+    @Test
+    void anOrderWithoutLinesKeepsItsTotal() {
+        Subject subject = new Subject(KEY);
+        subject.learn(Basket.newBuilder().setCurrency("EUR").build().toByteString(), "");
+        OrderState lost = new OrderState();
+        lost.total = 3998;
+
+        assertThat(OrderLayout.stateIn(stored(subject, lost), new Subject(KEY)).total)
+                .isEqualTo(3998);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 15, 16, 17, 255})
+    void aHistoryEntryKeepsItsStepAndTimeWhateverItsOutcomesNumber(int outcome) {
+        OrderState order = new OrderState();
+        order.history = new long[] {History.entry(Step.STOCK, outcome, 86_400_000)};
+        Order.Builder view = Order.newBuilder();
+
+        History.show(order, 1000, view);
+
+        assertThat(view.getHistory(0))
+                .isEqualTo(HistoryEntry.newBuilder()
+                        .setStep(Step.STOCK)
+                        .setOutcomeValue(outcome)
+                        .setAt(86_401_000)
+                        .build());
+    }
+
+    private static UnknownFieldSet field(int number) {
+        return UnknownFieldSet.newBuilder().mergeVarintField(number, 7).build();
+    }
+
+    private static OrderRow stored(Subject subject, OrderState state) {
+        List<OrderRow> put = new ArrayList<>();
+        Rows rows = (Rows) Proxy.newProxyInstance(
+                Rows.class.getClassLoader(),
+                new Class<?>[] {Rows.class},
+                (_, _, tableKeyAndRow) -> put.add((OrderRow) tableKeyAndRow[2]));
+        OrderLayout.ORDERS.store(rows, subject, state, true);
+        return put.getFirst();
+    }
+
     /** Checks the state and the basket, and returns the subject that has read the row. */
     private static Subject throughRow(OrderState state) {
         Subject writer = new Subject(KEY);
         // A row has no total of its own.
         Line.Builder line = Line.newBuilder().setQuantity(1).setUnitPrice(state.total);
         writer.learn(Basket.newBuilder().addLines(line).build().toByteString(), TRACE);
-        List<OrderRow> put = new ArrayList<>();
-        Rows rows = (Rows) Proxy.newProxyInstance(
-                Rows.class.getClassLoader(),
-                new Class<?>[] {Rows.class},
-                (_, _, tableKeyAndRow) -> put.add((OrderRow) tableKeyAndRow[2]));
-        OrderLayout.ORDERS.store(rows, writer, state, true);
 
         Subject reader = new Subject(KEY);
-        assertSame(OrderLayout.stateIn(put.getFirst(), reader), state);
+        assertSame(OrderLayout.stateIn(stored(writer, state), reader), state);
         assertThat(reader.body()).isEqualTo(writer.body());
         return reader;
     }
@@ -89,12 +160,17 @@ class OrderLayoutTest {
     }
 
     private static Object otherThan(@Nullable Object initial, Field field) {
+        if (field.getType() == Wish.class) {
+            return new Wish(Decision.DISMISSED, List.of(Step.PAYMENT, Step.STOCK));
+        }
+        if (field.getName().equals("laterFields")) {
+            return OrderRow.newBuilder().setUnknownFields(field(999)).build().toByteString();
+        }
         return switch (initial) {
             case null ->
                 new Renewal(
                         List.of(DeadLetters.letter(Step.STOCK, Reason.HOLD_EXPIRED, true)),
-                        List.of(ByteString.copyFromUtf8("an event"), ByteString.EMPTY),
-                        7);
+                        List.of(ByteString.copyFromUtf8("an event"), ByteString.EMPTY));
             case Boolean flag -> !flag;
             case Integer _ -> Integer.MAX_VALUE;
             // Negative, as a stamp's lead over the clock may be, and so as long as a number gets.

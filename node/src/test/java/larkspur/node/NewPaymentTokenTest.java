@@ -1,0 +1,69 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import larkspur.events.CallRequest;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Request;
+import larkspur.rules.Bytes;
+import larkspur.step.v1.StepRow;
+import org.junit.jupiter.api.Test;
+
+/** A replay of a failed capture can bring a new payment token. */
+class NewPaymentTokenTest {
+    private final RulesBench bench = new RulesBench(1, 10);
+
+    @Test
+    void anOrderWhoseTokenAnEarlierReleaseDroppedIsPaidWithANewOne() {
+        Order failed = bench.failCapture();
+        bench.payment.rows.replaceAll((_, row) -> Bytes.decode(StepRow.parser(), row).toBuilder()
+                .clearRequest()
+                .clearConfirmed()
+                .build()
+                .toByteString());
+
+        bench.ask(replay(failed, "tok_new"));
+        bench.payment.answer("no_hold");
+        bench.payment.answer("nothing");
+
+        assertPaidWith("tok_new", failed);
+    }
+
+    @Test
+    void anOrderWhoseCardWasDeclinedInTheRenewalIsPaidWithAnother() {
+        Order failed = bench.failCapture();
+        bench.ask(replay(failed, ""));
+        bench.payment.answer("no_hold");
+        bench.payment.answer("nothing");
+        bench.payment.answer("declined");
+
+        bench.ask(replay(failed, "tok_other"));
+        bench.deliverAll();
+
+        assertPaidWith("tok_other", failed);
+    }
+
+    @Test
+    void aStuckOrderTakesNoNewToken() {
+        Order order = bench.place("key");
+        bench.payment.abandon(false);
+
+        assertThat(bench.ask(replay(order, "tok_new")).getRefusal()).isEqualTo(Refusal.CAPTURE_NOT_FAILED);
+    }
+
+    private void assertPaidWith(String token, Order order) {
+        assertThat(CallRequest.in(bench.payment.calls.getFirst().call()))
+                .extracting(CallRequest::paymentToken, CallRequest::amount, CallRequest::currency)
+                .containsExactly(token, order.getTotal(), "USD");
+        bench.payment.answer("authorized");
+        bench.payment.answer("captured");
+        assertThat(bench.read(order).getCharge()).isEqualTo(Charge.CHARGED);
+        assertThat(bench.payment.calls).isEmpty();
+    }
+
+    private static Request.Builder replay(Order order, String token) {
+        return Request.newBuilder().setReplay(RulesBench.nameOf(order)).setPaymentToken(token);
+    }
+}

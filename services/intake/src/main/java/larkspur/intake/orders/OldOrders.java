@@ -1,0 +1,49 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.Message;
+import com.google.protobuf.UnknownFieldSet;
+import larkspur.intake.v1.OrderRow;
+import larkspur.rules.RecordReader;
+
+/** Reads what releases 0.1.0 to 0.3.0 stored of an order. They kept guesses at a restore, which are dropped here. */
+final class OldOrders {
+    private OldOrders() {}
+
+    static long versionIn(OrderRow row) {
+        return shownVersion(row.getVersion(), row.getUnverified());
+    }
+
+    /** An unverified order has read as unknown under its stored version. It reads otherwise now, and so needs a higher one. */
+    private static long shownVersion(long stored, boolean unverified) {
+        return unverified ? stored + 1 : stored;
+    }
+
+    /** Reads a slot's record of format 1 or 2 from where it begins to differ. */
+    static OrderState readRest(OrderState order, RecordReader record) {
+        record.skip(2);
+        order.dismissed = record.flag();
+        order.version = shownVersion(order.version, record.flag());
+        record.skip(1);
+        order.parkedClean = record.flag();
+        order.mayRenew = record.flag();
+        record.skip(1);
+        OrderLayout.readTextsAndLists(order, record);
+        if (record.format() == 2) {
+            record.skip(2);
+            order.countsOnPayment = record.flag();
+            record.skip(4);
+            order.holdUntimed = record.flag();
+            order.failingSince = record.number();
+        }
+        return order;
+    }
+
+    /** The unknown fields of a row's message, but for those whose numbers the schema has reserved. */
+    static UnknownFieldSet withoutRetiredFields(Message stored) {
+        UnknownFieldSet.Builder kept = stored.getUnknownFields().toBuilder();
+        stored.getUnknownFields().asMap().keySet().stream()
+                .filter(stored.getDescriptorForType()::isReservedNumber)
+                .forEach(kept::clearField);
+        return kept.build();
+    }
+}

@@ -1,0 +1,96 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import larkspur.events.Decision;
+import larkspur.events.OrderEvent.NoteWanted;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.Replayed;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.Status;
+
+/**
+ * Carries a decision out in two steps, so that no restore can forget one that anybody was told of. It is first committed as a wish,
+ * which readers don't see. The steps then have their providers take a note of it, and the first answer makes it take effect.
+ *
+ * <p>A note may be on its way, so a wish is never withdrawn. While it waits the order is not replayed, and one that is to be cancelled
+ * can't end in any other way.
+ */
+final class Wishes {
+    private Wishes() {}
+
+    static void make(StoredOrder order, Decision decision) {
+        List<Step> steps = decision == Decision.DISMISSED
+                ? order.state().letters.stream().map(Letter::getStep).toList()
+                : List.of();
+        order.changeUnseen(state -> state.wish = new Wish(decision, steps));
+        ask(order);
+    }
+
+    /** Asks for the notes of the order's wish. */
+    static void ask(StoredOrder order) {
+        OrderState state = order.state();
+        order.publish(new NoteWanted(wishOf(order).decision(), state.version, state.keyDigest, mayBeBooked(state)));
+    }
+
+    /** The other provider's answer comes to an order that has no wish any more. */
+    static void noted(StoredOrder order, Decision decision) {
+        if (order.state().wishes(decision)) {
+            carryOut(order);
+        }
+    }
+
+    static void carryOut(StoredOrder order) {
+        Wish wish = wishOf(order);
+        switch (wish.decision()) {
+            case CANCELLED -> cancel(order);
+            case DISMISSED -> dismiss(order, wish.steps());
+        }
+    }
+
+    /** News that intake has parked may be any distance ahead of the order's own step. */
+    private static boolean mayBeBooked(OrderState order) {
+        return order.step.getNumber() >= Step.SHIPPING_VALUE
+                || order.letters.stream().anyMatch(letter -> letter.getStep() == Step.DONE);
+    }
+
+    private static void cancel(StoredOrder order) {
+        order.change(state -> {
+            state.wish = null;
+            DeadLetters.removeAll(order, state);
+            History.add(state, state.step, Outcome.CANCELLED, order.age());
+            state.status = Status.CANCELLED;
+            state.reason = Reason.NO_REASON;
+        });
+        undoEveryStep(order);
+    }
+
+    /** For an order that has ended. No step may be making a forward call for it. */
+    static void undoEveryStep(StoredOrder order) {
+        order.tx().takeParked(order.subject().key());
+        order.publish(new OrderCancelled());
+    }
+
+    private static void dismiss(StoredOrder order, List<Step> steps) {
+        order.change(state -> {
+            state.wish = null;
+            DeadLetters.removeIf(order, state, letter -> steps.contains(letter.getStep()));
+            steps.forEach(step -> History.add(state, step, Outcome.DISMISSED, order.age()));
+            // After any other step's dismissal the void is still to come.
+            if (steps.contains(Step.PAYMENT) && !state.isSettled()) {
+                state.dismissed = true;
+                state.hold = state.hold == Hold.HELD ? Hold.UNKNOWN : state.hold;
+            }
+        });
+        steps.forEach(step -> order.publish(new Replayed(step, Replayed.Scope.DISMISS, OptionalLong.empty())));
+    }
+
+    private static Wish wishOf(StoredOrder order) {
+        return Objects.requireNonNull(order.state().wish, "the order has no wish");
+    }
+}
