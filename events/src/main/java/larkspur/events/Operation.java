@@ -58,6 +58,11 @@ public enum Operation implements Call.Operation {
         return word;
     }
 
+    @Override
+    public boolean needsBothFences() {
+        return this == BOOK || this == CAPTURE;
+    }
+
     /** The operation that made what this one captures or undoes, or itself. */
     public Operation forward() {
         return switch (this) {

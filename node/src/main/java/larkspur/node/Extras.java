@@ -46,6 +46,11 @@ final class Extras {
     }
 
     void provide(Exchange exchange) {
+        if (exchange.request().path().equals("/v1/fence")) {
+            // The request names the fence as the answer must.
+            exchange.respond(HttpResponse.of(200, JSON, exchange.request().body()));
+            return;
+        }
         List<String> results = YES_AND_NO.getOrDefault(exchange.request().path(), List.of("blocked"));
         String body = "{\"key\":\"k\",\"result\":\"%s\",\"expires_at\":\"%s\",\"tracking_number\":\"T%d\"}"
                 .formatted(

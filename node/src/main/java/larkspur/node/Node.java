@@ -152,6 +152,7 @@ public record Node(
         Reports reports = new Reports(
                 world, stores, elections, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
         reports.add(report -> report.setDoubt(directory.doubt().orElse("")).setRebuilding(directory.isRebuilding()));
+        reports.add(new FenceReport(saga)::addTo);
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),

@@ -130,6 +130,21 @@ final class NodeMetrics {
         set("replicas.leaderless", Tags.empty(), (double) report.getReplicasList().stream()
                 .filter(replica -> !replica.hasLeader())
                 .count());
+        set("groups.closed", Tags.empty(), (double) report.getReplicasList().stream()
+                .filter(replica -> !replica.getClosedReason().isEmpty())
+                .count());
+        set(
+                "fences.awaited",
+                Tags.empty(),
+                report.getReplicasList().stream()
+                        .mapToInt(NodeReport.Replica::getAwaitedFencesCount)
+                        .sum());
+        set(
+                "fences.lost",
+                Tags.empty(),
+                report.getReplicasList().stream()
+                        .mapToInt(NodeReport.Replica::getLostFencesCount)
+                        .sum());
         for (NodeReport.Gate gate : report.getGatesList()) {
             Tags tags = Tags.of("provider", gate.getProvider());
             set("gate.operations.down", tags, gate.getDownOperationsCount());

@@ -64,7 +64,8 @@ public final class HttpProvider implements Provider {
                 .toList();
     }
 
-    public List<Region> witnesses() {
+    @Override
+    public List<Region> regions() {
         return own;
     }
 

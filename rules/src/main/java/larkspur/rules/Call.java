@@ -25,6 +25,11 @@ public record Call(
     public interface Operation {
         /** The provider's name for it. */
         String word();
+
+        /** Whether all its calls {@linkplain Call#needsBothFences need both fences}. */
+        default boolean needsBothFences() {
+            return false;
+        }
     }
 
     /** What a call says besides its subject's body. Only the service and its provider look inside. */
@@ -60,7 +65,7 @@ public record Call(
 
     /** Each provider witnesses only what it has heard, so some calls are safe only once both have vouched for the store. */
     public boolean needsBothFences() {
-        return request.needsBothFences(operation);
+        return operation.needsBothFences() || request.needsBothFences(operation);
     }
 
     public Call closing() {

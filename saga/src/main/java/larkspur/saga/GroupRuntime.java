@@ -7,6 +7,8 @@ import java.util.stream.Collectors;
 import larkspur.replication.GroupId;
 import larkspur.replication.Store;
 import larkspur.saga.calls.Dispatcher;
+import larkspur.saga.calls.Outlet;
+import larkspur.saga.calls.Provider;
 import larkspur.saga.fence.GroupFence;
 import larkspur.saga.fence.Region;
 import larkspur.saga.messaging.Inbox;
@@ -29,12 +31,17 @@ final class GroupRuntime implements Store.Leader {
         boolean hasData = setups.stream()
                 .anyMatch(setup ->
                         Header.isIn(store, setup.participant().service().number()));
+        List<Provider> providers = setups.stream()
+                .flatMap(setup -> setup.participant().outlet().stream())
+                .map(Outlet::provider)
+                .distinct()
+                .toList();
         GroupFence fence =
-                new GroupFence(store, id, world.loop(), world.random(), world.lineage(), regionsOf(setups), hasData);
+                new GroupFence(store, id, world.loop(), world.random(), world.lineage(), regionsOf(providers), hasData);
         this.group =
                 new GroupStore(store, fence, () -> setups.getFirst().share().stores(), local::drain);
         this.services = setups.stream()
-                .map(setup -> new ServiceRuntime(world, router, group, local, setup))
+                .map(setup -> new ServiceRuntime(world, router, group, local, providers, setup))
                 .toList();
         Map<String, Inbox> inboxes = services.stream()
                 .collect(Collectors.toMap(service -> service.store.id().service(), service -> service.inbox));
@@ -78,11 +85,10 @@ final class GroupRuntime implements Store.Leader {
     }
 
     /** Services that call the same provider are one caller there. */
-    private static List<Region> regionsOf(List<ServiceRuntime.Setup> setups) {
+    private static List<Region> regionsOf(List<Provider> providers) {
         Map<String, Region> byName = new TreeMap<>();
-        setups.stream()
-                .flatMap(setup -> setup.participant().outlet().stream())
-                .flatMap(outlet -> outlet.provider().regions().stream())
+        providers.stream()
+                .flatMap(provider -> provider.regions().stream())
                 .forEach(region -> byName.putIfAbsent(region.name(), region));
         return List.copyOf(byName.values());
     }

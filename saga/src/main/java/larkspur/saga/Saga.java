@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import larkspur.replication.GroupId;
@@ -13,6 +14,7 @@ import larkspur.replication.Stores;
 import larkspur.rules.Answerer;
 import larkspur.rules.Service;
 import larkspur.saga.calls.InheritedVerdicts;
+import larkspur.saga.fence.GroupFence;
 import larkspur.saga.flow.Admission;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
@@ -107,6 +109,16 @@ public final class Saga {
     /** The node that is believed to lead a store. */
     public int leaderOf(StoreId store) {
         return router.leadership(store).node();
+    }
+
+    /** The fence of a group that this node leads. */
+    public Optional<GroupFence> fenceOf(GroupId group) {
+        return runtimes.values().stream()
+                .map(runtime -> runtime.store)
+                .filter(store ->
+                        store.isCurrent() && placement.groupOf(store.id()).equals(group))
+                .findAny()
+                .map(ServiceStore::fence);
     }
 
     private static List<Service> subscribersOf(Service sender, List<Participant> participants) {

@@ -11,6 +11,7 @@ import larkspur.saga.calls.Dispatcher;
 import larkspur.saga.calls.InheritedVerdicts;
 import larkspur.saga.calls.LookUpQueue;
 import larkspur.saga.calls.PartialLookUps;
+import larkspur.saga.calls.Provider;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
@@ -50,7 +51,13 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     private final PartialLookUps partialLookUps;
     private final @Nullable Dispatcher dispatcher;
 
-    ServiceRuntime(Surroundings world, LeaderRouter router, GroupStore group, LocalDelivery local, Setup setup) {
+    ServiceRuntime(
+            Surroundings world,
+            LeaderRouter router,
+            GroupStore group,
+            LocalDelivery local,
+            List<Provider> providers,
+            Setup setup) {
         Participant participant = setup.participant();
         this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
@@ -59,7 +66,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.partialLookUps = new PartialLookUps(store, participant.ledgers(), lookUps);
         this.dispatcher = participant
                 .outlet()
-                .map(outlet -> new Dispatcher(store, outlet, participant.ledgers(), router, setup.inherited()))
+                .map(outlet -> new Dispatcher(store, outlet, providers, router, setup.inherited()))
                 .orElse(null);
         setup.share().addStores(1);
     }
@@ -143,24 +150,31 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         partialLookUps.add(provider, subject, token);
     }
 
+    /** Returns whether it has more to do at once. */
+    private boolean work() {
+        outbox.upkeep();
+        if (store.backpressure().isFlowing()) {
+            store.service().prune(store::attemptPiece);
+        }
+        if (!store.backpressure().hasRoom()) {
+            return false;
+        }
+        boolean busy = store.service().upkeep(store::attemptPiece);
+        busy |= inbox.retryFailed();
+        lookUps.startWaiting();
+        partialLookUps.upkeep();
+        busy |= dispatcher != null && dispatcher.upkeep();
+        return busy;
+    }
+
     private void upkeep() {
         if (!store.isCurrent()) {
             return;
         }
         store.noteAwake();
+        store.fence().closeIfMarked();
         store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
-        outbox.upkeep();
-        boolean busy = false;
-        if (store.backpressure().isFlowing()) {
-            store.service().prune(store::attemptPiece);
-        }
-        if (store.backpressure().hasRoom()) {
-            busy = store.service().upkeep(store::attemptPiece);
-            busy |= inbox.retryFailed();
-            lookUps.startWaiting();
-            partialLookUps.upkeep();
-            busy |= dispatcher != null && dispatcher.upkeep();
-        }
+        boolean busy = store.fence().isWorking() && work();
         // On a common beat, so that an idle node wakes once for all its stores.
         Loop loop = store.world().loop();
         long period = busy ? BUSY_UPKEEP_PERIOD.toNanos() * store.share().stores() : UPKEEP_PERIOD.toNanos();

@@ -14,7 +14,7 @@ final class Lanes {
     record Pair(TaskQueue main, TaskQueue aside) {}
 
     final Call.Operation operation;
-    final Gate.Circuit circuit;
+    final FencedCircuit circuit;
 
     /** In order of priority. */
     final List<Pair> pairs;
@@ -24,15 +24,13 @@ final class Lanes {
 
     final List<TaskQueue> queues;
 
-    final BlockedKeys blockedKeys = new BlockedKeys();
-
     private final Provider provider;
     private final boolean forward;
 
-    Lanes(ServiceStore store, Outlet outlet, Call.Operation operation) {
+    Lanes(ServiceStore store, Outlet outlet, CallFences fences, Call.Operation operation) {
         this.operation = operation;
         this.provider = outlet.provider();
-        this.circuit = outlet.gate().circuit(operation.word());
+        this.circuit = new FencedCircuit(outlet.gate().circuit(operation.word()), fences, operation);
         this.forward = operation.equals(outlet.caller().forwardOperation());
         Call.Format format = outlet.caller().callFormat();
         this.pairs = (forward

@@ -48,15 +48,23 @@ final class LateCalls {
         if (millis < HORIZON_MILLIS && bytes < MOST_BYTES / store.share().stores()) {
             Loop.Timer timer = store.world().loop().schedule(Duration.ofMillis(millis + GRACE_MILLIS), () -> {
                 forget(subject);
-                provider.close(subject, call, origin, _ -> {});
+                if (!store.isCurrent() || store.fence().isWorking()) {
+                    provider.close(subject, call, origin, _ -> {});
+                }
             });
             watches.put(subject.key(), new Watch(timer, task.bytes()));
             bytes += task.bytes();
         }
     }
 
-    /** The subject's call can no longer execute. */
-    void forget(Subject subject) {
+    /** The task's call can no longer execute. */
+    void forget(Task task) {
+        if (task.call.deadline() != 0) {
+            forget(task.subject);
+        }
+    }
+
+    private void forget(Subject subject) {
         Watch watch = watches.isEmpty() ? null : watches.remove(subject.key());
         if (watch != null) {
             watch.timer.cancel();

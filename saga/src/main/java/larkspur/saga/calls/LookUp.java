@@ -3,7 +3,6 @@ package larkspur.saga.calls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import larkspur.rules.Subject;
@@ -14,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One look-up of a subject at several providers, with a permit from the gate of each. */
 final class LookUp {
-    static final LookUp NOWHERE = new LookUp(List.of());
 
     private static final String OPERATION = "lookup";
 
@@ -38,13 +36,6 @@ final class LookUp {
             lookUp.legs.add(new Leg(source.provider(), permit));
         }
         return lookUp;
-    }
-
-    /** See {@link Gate.Circuit#lastFoundHopeless}. */
-    static Optional<Duration> lastFoundHopeless(List<LedgerSource> sources) {
-        return circuitsOf(sources)
-                .flatMap(circuit -> circuit.lastFoundHopeless().stream())
-                .findFirst();
     }
 
     static boolean isDown(List<LedgerSource> sources) {

@@ -17,7 +17,7 @@ final class OutageTimer {
 
     private final ServiceStore store;
     private final Outlet outlet;
-    private final Gate.Circuit circuit;
+    private final FencedCircuit circuit;
     private final long beganMillis;
     private OutageClock clock;
     private long tickedMillis;
@@ -29,10 +29,10 @@ final class OutageTimer {
     private boolean pinging;
     private long pingedMillis;
 
-    OutageTimer(ServiceStore store, Outlet outlet) {
+    OutageTimer(ServiceStore store, Outlet outlet, FencedCircuit circuit) {
         this.store = store;
         this.outlet = outlet;
-        this.circuit = outlet.gate().circuit(outlet.caller().forwardOperation().word());
+        this.circuit = circuit;
         this.clock = CLOCK.getOrEmpty(store.rows(), ByteString.EMPTY);
         this.inherited = clock.getDown();
         this.tickedMillis = store.elapsedMillis();
@@ -77,18 +77,21 @@ final class OutageTimer {
 
     void tick() {
         boolean down = inherited || circuit.isDown();
+        // The blame stays where it was once the outage is over, and while it is only inherited.
+        boolean elsewhere = circuit.isDown() ? circuit.waitsElsewhere() : clock.getElsewhere();
         long now = store.elapsedMillis();
         if (down == clock.getDown() && (!down || now - tickedMillis < TICK_MILLIS)) {
             return;
         }
         long downMillis = clock.getDownMillis() + (clock.getDown() ? now - tickedMillis : 0);
-        OutageClock.Builder next = clock.toBuilder().setDown(down).setDownMillis(downMillis);
+        OutageClock.Builder next =
+                clock.toBuilder().setDown(down).setElsewhere(elsewhere).setDownMillis(downMillis);
         if (down && !clock.getDown()) {
             next.setUnnoticedMillis(clock.getUnnoticedMillis() + heldMillis())
                     .setNoticedAt(Math.max(
                             clock.getNoticedAt(), store.world().wallClock().millis()));
         }
-        if (down != clock.getDown() || !originSet) {
+        if (down != clock.getDown() || elsewhere != clock.getElsewhere() || !originSet) {
             next.setChanges(clock.getChanges() + 1)
                     .setOrigin(store.world().wallClock().millis() - downMillis);
             originSet = true;

@@ -24,6 +24,14 @@ public final class ProviderFences {
         return regions.isEmpty() ? new Origin("", "") : of(subject).origin();
     }
 
+    List<RegionFence> regions() {
+        return regions;
+    }
+
+    boolean holdsNone() {
+        return !regions.isEmpty() && regions.stream().noneMatch(RegionFence::isHeld);
+    }
+
     RegionFence of(Subject subject) {
         return regions.size() == 1
                 ? regions.getFirst()

@@ -7,6 +7,7 @@ import larkspur.rules.RecordWriter;
 import larkspur.rules.UnreadableException;
 import larkspur.saga.gate.Gate;
 import larkspur.saga.gate.Traits;
+import larkspur.saga.transactions.ProviderTime;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.v1.StoredTask;
 import org.jspecify.annotations.Nullable;
@@ -47,9 +48,6 @@ final class Task extends Slot.Pin {
 
     /** How many of its last tries were throttled, in a row. A slot doesn't log it. */
     int throttles;
-
-    /** How many more of its keys may turn out to have been closed in a time that a restore has forgotten. A slot doesn't log it. */
-    int forgottenKeys;
 
     /** The outage clock when the task was made. */
     long outageMillis;
@@ -118,7 +116,7 @@ final class Task extends Slot.Pin {
         task.failingSince = row.hasFailingSince() ? row.getFailingSince() : NOT_FAILING;
         task.unusableSince = row.getUnusableSince();
         task.throttles = row.getThrottles();
-        task.forgottenKeys = row.getForgottenKeys();
+
         task.error = row.getError();
         return task;
     }
@@ -129,9 +127,16 @@ final class Task extends Slot.Pin {
                 .setOutageMillis(outageMillis)
                 .setUnusableSince(unusableSince)
                 .setThrottles(throttles)
-                .setForgottenKeys(forgottenKeys)
                 .setError(error);
         return (failingSince == NOT_FAILING ? row : row.setFailingSince(failingSince)).build();
+    }
+
+    /** A call in doubt may have been made in time, and an estimate of the provider's time shows nothing. */
+    boolean hasExpired(ProviderTime time) {
+        return call.deadline() != 0
+                && !call.inDoubt()
+                && time.isChecked(subject.key())
+                && call.deadline() <= time.millis(subject.key());
     }
 
     Traits traitsAt(Provider provider) {

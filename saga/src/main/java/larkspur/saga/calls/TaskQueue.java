@@ -155,13 +155,6 @@ final class TaskQueue {
         return met.stream().filter(test).toList();
     }
 
-    /** Some of the tasks from this place on, in order. */
-    List<Task> from(Place place) {
-        List<Task> tasks = new ArrayList<>();
-        scan(place, tasks::add);
-        return tasks;
-    }
-
     private void remember(Task task) {
         head.put(task.place, new Waiting(task, task.bytes()));
         headBytes += task.bytes();

@@ -48,6 +48,7 @@ public final class GroupFence {
     private StoredFence row;
     private Fence fence;
     private State state;
+    private boolean holdsAll;
 
     /**
      * Call it before anything else writes in this term.
@@ -93,6 +94,7 @@ public final class GroupFence {
                 region.ask();
             }
         }
+        changed();
     }
 
     public State state() {
@@ -101,6 +103,16 @@ public final class GroupFence {
 
     public boolean isOpen() {
         return state == State.OPEN;
+    }
+
+    /** Whether the group may make calls, do background work, and pass events to other groups. */
+    public boolean isWorking() {
+        return isOpen();
+    }
+
+    /** Whether every region {@linkplain RegionFence#isHeld holds} the latest fence, as is usual. */
+    public boolean holdsAll() {
+        return holdsAll;
     }
 
     /** Why the group is closed, or "" if it is open. */
@@ -225,6 +237,7 @@ public final class GroupFence {
     }
 
     void changed() {
+        holdsAll = regions.stream().allMatch(RegionFence::isHeld);
         List.copyOf(listeners).forEach(Runnable::run);
     }
 

@@ -81,6 +81,7 @@ public final class RegionFence {
         if (held && sender.position().startsWith(group.fence().text())) {
             if (isLoss(current)) {
                 ask();
+                group.changed();
             } else {
                 group.close(conflict(current));
             }

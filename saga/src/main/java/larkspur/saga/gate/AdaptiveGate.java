@@ -32,8 +32,7 @@ public final class AdaptiveGate implements Gate {
         }
     };
 
-    /** Calls are held at the first suspicion, which is cheap. Customers are told only once it has lasted. */
-    private static final long DOWN_AFTER_NANOS = 3_000_000_000L;
+    private static final long DOWN_AFTER_NANOS = DOWN_AFTER.toNanos();
 
     /** After a shorter silence the old rate is still the best guess, and a slow start would waste a flapping provider. */
     private static final long RESTART_AFTER_NANOS = 10_000_000_000L;

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * finds the provider's capacity without being told. The node's shards and services share it, and use it on the loop.
  */
 public interface Gate {
+    /** Calls are held at the first suspicion, which is cheap. Customers are told only once it has lasted this long. */
+    Duration DOWN_AFTER = Duration.ofSeconds(3);
+
     /** Who is asking. Callers ask in this order, so it is also the order of priority. */
     enum Lane {
         /** First attempts of undos and captures. */

@@ -56,6 +56,10 @@ public final class Inbox {
 
     /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
     public void receive(int fromNode, Delivery delivery) {
+        if (!store.fence().isWorking()) {
+            turnDown(router, fromNode, store.id(), delivery);
+            return;
+        }
         if (delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
             // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
             turnDown(router, fromNode, store.id(), delivery);

@@ -220,7 +220,11 @@ public final class Relay {
     private boolean mayAdvance() {
         return neighbour != null
                 ? cursor < outbox.last()
-                : cursor < outbox.committed() && !turnedDown && !broken && unacknowledgedBytes < creditBytes;
+                : cursor < outbox.committed()
+                        && !turnedDown
+                        && !broken
+                        && store.fence().isWorking()
+                        && unacknowledgedBytes < creditBytes;
     }
 
     /** Sends the batch after the cursor, less what the subscriber doesn't react to. */

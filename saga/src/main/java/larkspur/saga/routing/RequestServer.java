@@ -164,6 +164,10 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             }
             if (requester.isGone() || (!mayWait && loop.nanoTime() - cameNanos >= Requests.PATIENCE.toNanos())) {
                 requester.trouble(Trouble.FAILED);
+            } else if (!store.fence().isOpen() && !service.isServedWhileClosed(request)) {
+                requester.trouble(Trouble.FAILED);
+            } else if (store.fence().awaitsFirstAnswers() && loop.nanoTime() - cameNanos < GRACE.toNanos()) {
+                answerAfterAPause();
             } else if (!reader.isEmpty() && !rate.allows(reader)) {
                 requester.trouble(Trouble.OVERLOADED);
             } else if (attempt() != null) {
@@ -204,8 +208,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             // A read may bring its order up to date, and the reads of a whole backlog would fill a short disk.
             boolean dropped = !reader.isEmpty() && tx.dropIfStalled();
             if (dropped && ageNanos < GRACE.toNanos()) {
-                long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
-                loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
+                answerAfterAPause();
             } else if (dropped
                     || (!reader.isEmpty() && !(waitNanos > 0 ? holdWait() : holdReply(service.sizeOf(reply))))) {
                 requester.trouble(Trouble.OVERLOADED);
@@ -222,6 +225,13 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
                     requester.reply(term, reply);
                 });
             }
+        }
+
+        /** The pauses grow with the request's age, so that a long wait costs few tries. */
+        private void answerAfterAPause() {
+            long ageNanos = loop.nanoTime() - cameNanos;
+            long pauseNanos = Math.max(LEAST_PAUSE.toNanos(), Math.min(ageNanos / 2, GRACE.toNanos() - ageNanos));
+            loop.schedule(Duration.ofNanos(pauseNanos), this::answerAnew);
         }
 
         /** No room can come while nothing commits, so a stall counts as one pause. */

@@ -80,6 +80,9 @@ public final class OpenTransaction implements Transaction {
     /** Forgets all that the rule has decided so far. */
     public void drop() {
         firstWrite = null;
+        lastWrite = null;
+        writes = 0;
+        hashed = null;
         states = null;
         afterWrites = List.of();
     }

@@ -1,0 +1,45 @@
+package larkspur.node;
+
+import larkspur.api.v1.NodeReport;
+import larkspur.replication.GroupId;
+import larkspur.saga.Saga;
+import larkspur.saga.fence.GroupFence;
+import larkspur.saga.fence.RegionFence;
+import larkspur.saga.gate.Gate;
+
+/** Adds to a node's report what the groups that it leads know of their fences. */
+record FenceReport(Saga saga) {
+    /** Stands among a provider's operations that are down, since no call tells the gate of a wait for a fence. */
+    private static final String FENCE = "fence";
+
+    void addTo(NodeReport.Builder report) {
+        for (NodeReport.Replica.Builder replica : report.getReplicasBuilderList()) {
+            saga.fenceOf(new GroupId(replica.getService(), replica.getShard()))
+                    .ifPresent(fence -> describe(fence, replica, report));
+        }
+    }
+
+    private static void describe(GroupFence fence, NodeReport.Replica.Builder replica, NodeReport.Builder report) {
+        replica.setClosedReason(fence.closedReason())
+                .setRecovering(fence.state() == GroupFence.State.RECOVERING)
+                .setTimeline(fence.fence().timeline());
+        for (RegionFence region : fence.regions()) {
+            if (fence.isOpen() && !region.isHeld()) {
+                replica.addAwaitedFences(region.region().name());
+                if (region.awaitedFor().compareTo(Gate.DOWN_AFTER) >= 0) {
+                    showDown(region.region().provider(), report);
+                }
+            }
+            if (region.hasLostFence()) {
+                replica.addLostFences(region.region().name());
+            }
+        }
+    }
+
+    private static void showDown(String provider, NodeReport.Builder report) {
+        report.getGatesBuilderList().stream()
+                .filter(gate -> gate.getProvider().equals(provider))
+                .filter(gate -> !gate.getDownOperationsList().contains(FENCE))
+                .forEach(gate -> gate.addDownOperations(FENCE));
+    }
+}

@@ -1,0 +1,108 @@
+package larkspur.saga.calls;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import larkspur.rules.Call;
+import larkspur.rules.Fence;
+import larkspur.saga.fence.GroupFence;
+import larkspur.saga.fence.Origin;
+import larkspur.saga.fence.RegionFence;
+import larkspur.saga.transactions.ProviderTime;
+import larkspur.saga.transactions.ServiceStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which of one service's calls may leave. A call needs the fence at its own region. Each provider witnesses only what it has
+ * heard, so a call that {@linkplain Call#needsBothFences says so} also needs the fence at its subject's region of the other provider.
+ */
+final class CallFences {
+    /**
+     * Regions without whose fences no call of an operation may leave.
+     *
+     * @param elsewhere whether they are the other provider's
+     */
+    record Obstacle(List<RegionFence> regions, boolean elsewhere) {
+        Duration awaitedFor() {
+            return regions.stream()
+                    .map(RegionFence::awaitedFor)
+                    .min(Duration::compareTo)
+                    .orElseThrow();
+        }
+
+        Optional<Duration> lastFailed() {
+            return regions.getFirst().lastFailed();
+        }
+
+        String error() {
+            return regions.getFirst().error();
+        }
+    }
+
+    private final GroupFence group;
+    private final ProviderTime time;
+    private final ProviderFences own;
+    private final List<ProviderFences> others;
+
+    /** Takes all the providers that the group calls. */
+    CallFences(ServiceStore store, Provider provider, List<Provider> providers) {
+        this.group = store.fence();
+        this.time = store.world().providerTime();
+        this.own = new ProviderFences(group, provider);
+        this.others = providers.stream()
+                .map(each -> new ProviderFences(group, each))
+                .filter(fences -> !fences.regions().equals(own.regions()))
+                .toList();
+    }
+
+    Origin originOf(Task task) {
+        return own.originOf(task.subject);
+    }
+
+    /** The task's region has answered 412 to a request from this origin. */
+    void refused(Task task, Origin origin, Optional<Fence> current) {
+        own.of(task.subject).refused(origin, current);
+    }
+
+    /** Whether any of the operation's calls may be tried now. Answers that are about to come are waited for, so that no call fails for them. */
+    boolean admits(Call.Operation operation) {
+        return group.isWorking()
+                && (group.holdsAll() || (!group.awaitsFirstAnswers() && obstacleTo(operation) == null));
+    }
+
+    @Nullable
+    Obstacle obstacleTo(Call.Operation operation) {
+        if (group.holdsAll() || !group.isWorking()) {
+            return null;
+        }
+        if (own.holdsNone()) {
+            return new Obstacle(own.regions(), false);
+        }
+        return others.stream()
+                .filter(other -> operation.needsBothFences() && other.holdsNone())
+                .findFirst()
+                .map(other -> new Obstacle(other.regions(), true))
+                .orElse(null);
+    }
+
+    /** Why the task's next request must not leave, or null if it may. It then fails as if the silent provider had been called. */
+    @Nullable
+    Outcome hindranceTo(Task task) {
+        if (!group.isWorking()) {
+            return new Outcome.Interrupted();
+        }
+        if (!group.holdsAll()) {
+            if (!own.of(task.subject).isHeld()) {
+                return new Outcome.Failed(own.of(task.subject).error(), false);
+            }
+            for (ProviderFences other : others) {
+                if (task.call.needsBothFences() && !other.of(task.subject).isHeld()) {
+                    return new Outcome.Failed(other.of(task.subject).error(), true);
+                }
+            }
+        }
+        return task.call.deadline() != 0 && !task.call.inDoubt() && !time.isChecked(task.subject.key())
+                ? new Outcome.Failed("the provider whose clock ends the hold has not answered this node", true)
+                : null;
+    }
+}
