@@ -20,6 +20,9 @@ tests:
       - {series: 'larkspur_feed_on{instance="c", shard="1"}', values: 1x80}
       - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 0x80}
       - {series: larkspur_replicas_leaderless, values: 0x78 1 0}
+      - {series: larkspur_groups_closed, values: 0x78 1 0}
+      - {series: larkspur_fences_awaited, values: 8 8 0x78}
+      - {series: larkspur_fences_lost, values: 0x80}
       - {series: 'larkspur_feed_on{instance="a", shard="0"}', values: 1x80}
       - {series: 'larkspur_feed_on{instance="c", shard="0"}', values: 0x80}
       - {series: 'larkspur_feed_lag_seconds{instance="a", shard="0"}', values: 0.2x78 20 0.2}
@@ -49,6 +52,9 @@ tests:
       - {series: 'larkspur_dead_letters{reason="provider_refused"}', values: 1x80}
       - {series: larkspur_replicas_unready, values: 3x80}
       - {series: larkspur_replicas_leaderless, values: 3x80}
+      - {series: larkspur_groups_closed, values: 3x80}
+      - {series: larkspur_fences_awaited, values: 3x80}
+      - {series: larkspur_fences_lost, values: 3x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="202"}', values: 0+15000x80}
       - {series: 'larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}', values: 0+500x80}
       - {series: 'larkspur_http_requests_seconds_bucket{method="POST", route="/v1/customers/{customer}/orders", status="202", le="0.05"}', values: 0+10000x80}
@@ -76,6 +82,8 @@ tests:
           - {labels: '{alertname="LarkspurNodeDown"}', value: 1}
           - {labels: '{alertname="LarkspurReplicaNotReady"}', value: 1}
           - {labels: '{alertname="LarkspurNoLeader"}', value: 1}
+          - {labels: '{alertname="LarkspurShardClosed"}', value: 1}
+          - {labels: '{alertname="LarkspurFenceLost"}', value: 1}
           - {labels: '{alertname="LarkspurOrdersTurnedAway"}', value: 1}
           - {labels: '{alertname="LarkspurSlowAccepts"}', value: 1}
           - {labels: '{alertname="LarkspurDiskFilling"}', value: 1}
@@ -95,6 +103,7 @@ tests:
       - {series: 'larkspur_gate_recent_failures{provider="warehouse"}', values: 0x80}
       - {series: 'larkspur_dead_letters{reason="hold_expired"}', values: 1x80}
       - {series: 'larkspur_storage_full{shard="0"}', values: 1x80}
+      - {series: larkspur_fences_awaited, values: 1x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -102,6 +111,7 @@ tests:
           - {labels: '{alertname="LarkspurProviderFailing"}', value: 1}
           - {labels: '{alertname="LarkspurStuckOrders"}', value: 1}
           - {labels: '{alertname="LarkspurStorageFull"}', value: 1}
+          - {labels: '{alertname="LarkspurFenceAwaited"}', value: 1}
 
   - name: a job under another name
     interval: 15s

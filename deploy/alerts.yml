@@ -98,6 +98,30 @@ groups:
           summary: "A node knows no leader for {{ $value }} of its replicas"
           runbook: docs/runbook.md#replica-not-ready
 
+      - alert: LarkspurShardClosed
+        expr: sum(larkspur_groups_closed) > 0
+        # A leader that has been replaced may close for a moment before it learns that.
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} groups are closed, and their customers get 503"
+          runbook: docs/runbook.md#shard-closed
+
+      - alert: LarkspurFenceLost
+        expr: sum(larkspur_fences_lost) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A provider's adapter has lost {{ $value }} fences, and may have lost calls"
+          runbook: docs/runbook.md#fence-missing
+
+      - alert: LarkspurFenceAwaited
+        expr: sum(larkspur_fences_awaited) > 0 unless sum(larkspur_fences_lost) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Calls are held back until the providers take {{ $value }} fences"
+          runbook: docs/runbook.md#fence-missing
+
       - alert: LarkspurOrdersTurnedAway
         expr: |
           sum(rate(larkspur_http_requests_seconds_count{method="POST", route="/v1/customers/{customer}/orders", status="503"}[1m]))

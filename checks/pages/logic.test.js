@@ -99,6 +99,36 @@ test("a drained node raises no alarm, and stuck orders fill the backlog only in 
   );
 });
 
+test("closed shards and missing fences raise alarms that name the way out", () => {
+  const found = alarms({
+    nodes: [
+      {
+        id: 0,
+        state: "active",
+        up: true,
+        gates: [],
+        closed_shards: [{ shard: 1, reason: "its folders are old", recovering: false }],
+        missing_fences: [
+          { shard: 2, region: "payment-r0", lost: true },
+          { shard: 3, region: "warehouse-r0", lost: false },
+        ],
+      },
+    ],
+    backlog: { at_least: { dead_letters: 0 }, unanswered_shards: [1] },
+    feed: { events: 0, lag_ms: 0 },
+    moves: { degraded: 0, repairing: 0 },
+  });
+  assert.deepEqual(
+    found.map((alarm) => alarm.headline),
+    [
+      "Customers get 503 from 1 shard that closed.",
+      "The fences of 1 shard are lost at payment-r0.",
+      "The fences of 1 shard are not yet installed at warehouse-r0.",
+    ],
+  );
+  assert.match(found[0].detail, /its folders are old.*larkspur recover/);
+});
+
 test("a feed that is behind raises an alarm with its cause", () => {
   const [alarm] = alarms({
     nodes: [{ id: 0, state: "active", up: true, gates: [], feed_trouble: "Authentication failed" }],

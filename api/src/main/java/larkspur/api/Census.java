@@ -124,6 +124,7 @@ final class Census {
                                 && report.getReplicasList().stream().allMatch(NodeReport.Replica::getReady));
         Json.objects(json, "replicas", report.getReplicasList(), Census::writeReplica);
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
+        FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
         Json.object(json, "latency", List.of(report), Census::writeLatency);
     }

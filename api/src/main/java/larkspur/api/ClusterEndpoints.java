@@ -84,7 +84,9 @@ final class ClusterEndpoints {
                     "These groups lack a copy until their repair ends: " + String.join(", ", repairs) + "."));
         } else {
             hasBeenReady = true;
-            call.ok(json -> json.writeStringProperty("status", "ready"));
+            // A closed shard's replicas are sound, and a balancer that dropped their nodes would keep `recover` from
+            // them.
+            call.ok(json -> FenceTrouble.write(json.writeStringProperty("status", "ready"), report.get()));
         }
     }
 

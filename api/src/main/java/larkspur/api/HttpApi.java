@@ -73,6 +73,7 @@ public final class HttpApi implements HttpHandler {
         OrderEndpoints orders = new OrderEndpoints(loop, shards, tokens, cluster.budget());
         DeadLetterEndpoints letters = new DeadLetterEndpoints(loop, shards);
         ClusterEndpoints nodes = new ClusterEndpoints(loop, cluster, shards);
+        RecoveryEndpoints recovery = new RecoveryEndpoints(shards);
         NodeEndpoints fleet = new NodeEndpoints(cluster);
         HttpResponse openApi = HttpResponse.of(200, "application/json", resource("openapi.json"));
         List<Route> routes = new ArrayList<>(List.of(
@@ -100,6 +101,8 @@ public final class HttpApi implements HttpHandler {
                 post("/v1/nodes/{id}/drain", OPERATOR, fleet.acting(Topology.Action.DRAIN)),
                 post("/v1/nodes/{id}/resume", OPERATOR, fleet.acting(Topology.Action.RESUME)),
                 post("/v1/nodes/{id}/gone", OPERATOR, fleet.acting(Topology.Action.DECLARE_GONE)),
+                post(RecoveryEndpoints.PATH, OPERATOR, recovery::start),
+                get(RecoveryEndpoints.PATH, OPERATOR, recovery::read),
                 get("/v1/topology", EITHER_KEY, nodes::topology),
                 get("/livez", ANYONE, nodes::liveness),
                 get("/healthz", ANYONE, nodes::health),

@@ -23,6 +23,8 @@ final class JsonInput {
     /** Any number of this many digits fits a long. */
     private static final int MAX_DIGITS = 18;
 
+    private static final byte[] TRUE = "true".getBytes(UTF_8);
+    private static final byte[] FALSE = "false".getBytes(UTF_8);
     private static final byte[] NULL = "null".getBytes(UTF_8);
     private static final char DELETE = 0x7f;
     private static final int QUOTES = 2;
@@ -153,6 +155,17 @@ final class JsonInput {
             throw invalid("must be from " + min + " to " + max);
         }
         return value;
+    }
+
+    boolean flag() {
+        in.peek();
+        if (in.skip(TRUE)) {
+            return true;
+        }
+        if (in.skip(FALSE)) {
+            return false;
+        }
+        throw faults().wrongType(token, "true or false");
     }
 
     String text() {

@@ -70,6 +70,25 @@ class ClusterTest {
     }
 
     @Test
+    void aNodeThatLeadsClosedShardsIsReadyAndNamesThemAndItsMissingFences() {
+        NodeReport.Builder report = READY.toBuilder();
+        report.getReplicasBuilder(0)
+                .setClosedReason("it is old")
+                .addAwaitedFences("payment-r0")
+                .addAwaitedFences("warehouse-r0")
+                .addLostFences("payment-r0");
+        rig.cluster.reports.put(0, report.build());
+
+        for (JsonNode node : List.of(json(rig.get("/v1/cluster")).at("/nodes/0"), json(rig.get("/readyz")))) {
+            assertThat(node.get("closed_shards")).isEqualTo(json("""
+                    [{"service": "intake", "shard": 0, "reason": "it is old", "recovering": false}]"""));
+            assertThat(node.get("missing_fences")).isEqualTo(json("""
+                    [{"service": "intake", "shard": 0, "region": "payment-r0", "lost": true},
+                     {"service": "intake", "shard": 0, "region": "warehouse-r0", "lost": false}]"""));
+        }
+    }
+
+    @Test
     void failuresAreRememberedUntilTheNextCall() {
         assertThat(List.of(
                         lastCallsFailed(0, 0),

@@ -60,6 +60,10 @@ record ClusterFile(
         }
     }
 
+    static ClusterFile require(Path dir) throws IOException {
+        return read(dir).orElseThrow(() -> new Failure("no cluster in " + dir + ": it has no cluster.json"));
+    }
+
     void write(Path dir) {
         writePrivately(in(dir), Json.pretty(this) + "\n");
     }

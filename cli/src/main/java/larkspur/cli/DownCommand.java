@@ -36,8 +36,7 @@ final class DownCommand implements Callable<Integer> {
         // Gone from the process table too, unless a parent is slow to collect one.
         Running.awaitNone(running, each -> each.process().isAlive(), REAPING);
 
-        ClusterFile cluster = ClusterFile.read(dir)
-                .orElseThrow(() -> new Failure("no cluster in " + dir + ": it has no cluster.json"));
+        ClusterFile cluster = ClusterFile.require(dir);
         var readiness = new LocalCluster(dir, cluster.settings(), Optional.of(cluster)).readiness();
         for (ClusterFile.Entry node : cluster.nodes()) {
             if (readiness.answers(node.url())) {

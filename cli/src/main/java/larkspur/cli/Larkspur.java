@@ -56,6 +56,8 @@ import picocli.CommandLine.TypeConversionException;
             StatusCommand.class,
             NodesCommand.class,
             DeadLettersCommand.class,
+            RestoreCommand.class,
+            RecoverCommand.class,
             LoadCommand.class,
             VerifyCommand.class,
             ChaosCommand.class,

@@ -22,7 +22,10 @@ final class Readiness {
         return api.succeeds(node.resolve("/v1/topology"), answer -> answer.has("nodes"));
     }
 
-    /** A shard that tells its backlog has a leader and a majority. Unlike a list of orders, that needs no archive. */
+    /**
+     * A shard that tells its backlog has a leader and a majority. Unlike a list of orders, that needs no archive. A closed shard waits
+     * for an operator, so it is no obstacle.
+     */
     Optional<String> obstacleToOrders() {
         for (URI simulator : List.of(plan.paymentUrl(), plan.warehouseUrl())) {
             if (!Api.isOk(simulator.resolve("/sim/stats"), trust)) {
@@ -38,6 +41,8 @@ final class Readiness {
         return api.peek(node.resolve("/v1/cluster"))
                 .map(cluster -> cluster.at("/backlog/unanswered_shards")
                         .valueStream()
+                        .filter(shard ->
+                                !new FenceStatus(cluster).closedShards().contains(shard.asInt()))
                         .findFirst()
                         .map(shard -> "shard " + shard + " has no leader"))
                 .orElseGet(() -> Optional.of("the node at " + node + " does not answer"));

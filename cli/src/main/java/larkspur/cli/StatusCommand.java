@@ -63,6 +63,7 @@ final class StatusCommand implements Callable<Integer> {
         }
 
         describeBacklog(cluster, out);
+        new FenceStatus(cluster).print(out, "larkspur recover");
         new Moves(cluster.path("moves")).print(out);
         if (nodes.stream().noneMatch(NodeStatus::leadsDirectory)) {
             out.println(

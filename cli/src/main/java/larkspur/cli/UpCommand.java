@@ -247,7 +247,7 @@ final class UpCommand implements Callable<Integer> {
         return options;
     }
 
-    private void report(LocalCluster cluster, List<Member> started, PrintWriter out) {
+    private void report(LocalCluster cluster, List<Member> started, PrintWriter out) throws InterruptedException {
         var table = new Table("PROCESS", "URL", "PID", "");
         Stream.concat(cluster.nodes().stream(), cluster.simulators().stream())
                 .forEach(member -> table.add(
@@ -256,7 +256,18 @@ final class UpCommand implements Callable<Integer> {
                         member.process().map(process -> "" + process.pid()).orElse("-"),
                         started.stream().anyMatch(member::isSameAs) ? "started" : "already running"));
         table.print(out);
-        out.println("Orders are accepted. The keys are in " + ClusterFile.in(dir));
+        var fences = new FenceStatus(StatusCommand.read(cluster.api()));
+        int closed = fences.closedShards().size();
+        out.printf(
+                "%s. The keys are in %s%n",
+                closed == 0
+                        ? "Orders are accepted"
+                        : "%d of %d shards are closed"
+                                .formatted(closed, cluster.plan().shards()),
+                ClusterFile.in(dir));
+        if (fences.needsRecovery()) {
+            fences.print(out, "larkspur recover --dir " + dir);
+        }
         cluster.ca().ifPresent(ca -> out.println("Have curl and your browser trust " + ca));
     }
 

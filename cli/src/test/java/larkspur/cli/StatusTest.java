@@ -42,6 +42,25 @@ class StatusTest {
     }
 
     @Test
+    void namesClosedShardsAndMissingFencesWithTheWayOut() {
+        var text = new StringWriter();
+
+        StatusCommand.describe(Json.MAPPER.readTree("""
+                {"nodes": [{"id": 0, "url": "http://n", "state": "active", "up": true, "ready": true, "replicas": [], "gates": [],
+                   "closed_shards": [{"shard": 7, "reason": "it is old", "recovering": false}, {"shard": 2, "reason": "it is old", "recovering": false}],
+                   "missing_fences": [{"shard": 3, "region": "payment-r0", "lost": true}, {"shard": 4, "region": "warehouse-r1", "lost": false}]}],
+                 "moves": {"moving": 0, "repairing": 0, "degraded": 0, "groups": []}, "backlog": {"unanswered_shards": []}}
+                """), new PrintWriter(text));
+
+        assertThat(text.toString())
+                .contains(
+                        "Closed, in shards 2, 7: it is old.",
+                        "run `larkspur recover`",
+                        "payment-r0 has lost the fence of shard 3",
+                        "warehouse-r1 has not taken the fence of shard 4");
+    }
+
+    @Test
     void aThousandNodesFitOnAScreenThatShowsTheOneInTrouble() {
         String nodes = IntStream.range(0, 1000)
                 .mapToObj(id -> """

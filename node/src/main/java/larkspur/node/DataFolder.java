@@ -72,6 +72,11 @@ public final class DataFolder {
         }
     }
 
+    /** Throws a {@link StorageFailure} if a node is running on it. */
+    public static void requireUnused(Path folder) {
+        new FileDisk(folder).close();
+    }
+
     /** Reads which cluster and history it is of. */
     static History identify(Path folder) {
         for (Path part : List.of(folder.resolve("log"), folder.resolve(STORES))) {

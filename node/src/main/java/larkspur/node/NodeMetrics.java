@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import larkspur.api.Cluster;
 import larkspur.api.v1.NodeReport;
@@ -124,27 +125,11 @@ final class NodeMetrics {
 
     private void show(NodeReport report) {
         outages.observe(report);
-        set("replicas.unready", Tags.empty(), (double) report.getReplicasList().stream()
-                .filter(replica -> !replica.getReady())
-                .count());
-        set("replicas.leaderless", Tags.empty(), (double) report.getReplicasList().stream()
-                .filter(replica -> !replica.hasLeader())
-                .count());
-        set("groups.closed", Tags.empty(), (double) report.getReplicasList().stream()
-                .filter(replica -> !replica.getClosedReason().isEmpty())
-                .count());
-        set(
-                "fences.awaited",
-                Tags.empty(),
-                report.getReplicasList().stream()
-                        .mapToInt(NodeReport.Replica::getAwaitedFencesCount)
-                        .sum());
-        set(
-                "fences.lost",
-                Tags.empty(),
-                report.getReplicasList().stream()
-                        .mapToInt(NodeReport.Replica::getLostFencesCount)
-                        .sum());
+        sum("replicas.unready", report, replica -> replica.getReady() ? 0 : 1);
+        sum("replicas.leaderless", report, replica -> replica.hasLeader() ? 0 : 1);
+        sum("groups.closed", report, replica -> replica.getClosedReason().isEmpty() ? 0 : 1);
+        sum("fences.awaited", report, NodeReport.Replica::getAwaitedFencesCount);
+        sum("fences.lost", report, NodeReport.Replica::getLostFencesCount);
         for (NodeReport.Gate gate : report.getGatesList()) {
             Tags tags = Tags.of("provider", gate.getProvider());
             set("gate.operations.down", tags, gate.getDownOperationsCount());
@@ -156,6 +141,13 @@ final class NodeMetrics {
                     tags,
                     gate.hasCallsPerSecond() ? gate.getCallsPerSecond() : Double.POSITIVE_INFINITY);
         }
+    }
+
+    private void sum(String name, NodeReport report, ToIntFunction<NodeReport.Replica> count) {
+        set(
+                name,
+                Tags.empty(),
+                report.getReplicasList().stream().mapToInt(count).sum());
     }
 
     private void show(Tags shard, Backlog backlog) {

@@ -95,6 +95,35 @@ export function isFailing({ calls, failures }) {
 
 export const PROVIDERS = { payment: "The payment provider", warehouse: "The warehouse" };
 
+function fenceAlarms(closedGroups, cluster) {
+  const missing = cluster.nodes.flatMap((node) => node.missing_fences ?? []);
+  const distinct = (entries, field) => [...new Set(entries.map((entry) => entry[field]))];
+  const shards = (entries) => counted(distinct(entries, "shard").length, "shard");
+  const regions = (entries) => distinct(entries, "region").join(", ");
+  const lost = missing.filter((fence) => fence.lost);
+  const awaited = missing.filter((fence) => !fence.lost);
+  const next = closedGroups.some((group) => group.recovering)
+    ? "A recovery is under way."
+    : "If these folders are the ones to keep, run larkspur recover.";
+  return [
+    closedGroups.length > 0 && {
+      tone: "bad",
+      headline: `Customers get 503 from ${shards(closedGroups)} that closed.`,
+      detail: `The cause: ${closedGroups[0].reason}. ${next}`,
+    },
+    lost.length > 0 && {
+      tone: "bad",
+      headline: `The fences of ${shards(lost)} are lost at ${regions(lost)}.`,
+      detail: "If its adapter has lost data, rebuild that from the provider's records, and then run larkspur recover.",
+    },
+    awaited.length > 0 && {
+      tone: "warn",
+      headline: `The fences of ${shards(awaited)} are not yet installed at ${regions(awaited)}.`,
+      detail: "Calls to it wait until they are, and so do bookings and captures.",
+    },
+  ].filter(Boolean);
+}
+
 /** What needs attention, the worst first. */
 export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
   const { backlog, feed, moves } = cluster;
@@ -109,13 +138,16 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
   // Stuck orders count toward the limit only while their provider is down.
   const outage = Object.keys(PROVIDERS).some((name) => provider(cluster, name).closed > 0);
   const share = (backlog.moving + (outage ? backlog.stuck : 0)) / backlog.limit;
+  const closedGroups = cluster.nodes.flatMap((node) => node.closed_shards ?? []);
+  const unanswered = backlog.unanswered_shards.filter((shard) => !closedGroups.some((group) => group.shard === shard));
   const found = [];
   const raise = (condition, tone, headline, detail, view) => condition && found.push({ tone, headline, detail, view });
 
+  found.push(...fenceAlarms(closedGroups, cluster));
   raise(
-    backlog.unanswered_shards.length > 0,
+    unanswered.length > 0,
     "bad",
-    `${counted(backlog.unanswered_shards.length, "shard")} did not answer.`,
+    `${counted(unanswered.length, "shard")} did not answer.`,
     "Their customers may be unable to order, and the totals are unknown.",
     "nodes",
   );

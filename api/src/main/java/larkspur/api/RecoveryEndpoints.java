@@ -1,0 +1,82 @@
+package larkspur.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import larkspur.api.JsonInput.Shape;
+import larkspur.intake.v1.Request;
+import larkspur.rules.v1.RecoverShard;
+import larkspur.rules.v1.RecoveryFindings;
+import larkspur.rules.v1.RecoveryReport;
+import tools.jackson.core.JsonGenerator;
+
+/** Starts the recovery of closed shards, and reports on it. Each shard recovers by itself, so one that is silent holds up no other. */
+final class RecoveryEndpoints {
+    static final String PATH = "/v1/recovery";
+
+    private static final String TAKE_OVER = "take_over";
+    private static final Shape OPTIONS = Shape.requiring().allowing(TAKE_OVER, "forget_lost_orders");
+
+    private final Shards shards;
+
+    RecoveryEndpoints(Shards shards) {
+        this.shards = shards;
+    }
+
+    Runnable start(Call call) {
+        RecoverShard.Builder asked = RecoverShard.newBuilder().setStart(true);
+        JsonInput in = call.json();
+        in.document(OPTIONS, field -> {
+            if (field.equals(TAKE_OVER)) {
+                asked.setTakeOver(in.flag());
+            } else {
+                asked.setForgetLostOrders(in.flag());
+            }
+        });
+        return () -> askAll(call, asked.build(), 202);
+    }
+
+    Runnable read(Call call) {
+        return () -> askAll(call, RecoverShard.getDefaultInstance(), 200);
+    }
+
+    private void askAll(Call call, RecoverShard asked, int status) {
+        Map<Integer, RecoveryReport> reports = new TreeMap<>();
+        shards.askAll(
+                Request.newBuilder().setRecover(asked),
+                (shard, reply) -> {
+                    // An empty report would read as an open shard.
+                    if (reply.hasRecovery()) {
+                        reports.put(shard, reply.getRecovery());
+                    }
+                },
+                _ -> call.respond(Json.response(status, json -> write(json, reports))));
+    }
+
+    private void write(JsonGenerator json, Map<Integer, RecoveryReport> reports) {
+        Json.objects(json, "shards", List.copyOf(reports.entrySet()), (out, entry) -> {
+            RecoveryReport report = entry.getValue();
+            out.writeNumberProperty("shard", entry.getKey()).writeStringProperty("phase", Json.name(report.getPhase()));
+            Json.text(out, "reason", report.getReason());
+            out.writeNumberProperty("timeline", report.getTimeline())
+                    .writeNumberProperty("undecided", report.getUndecided());
+            Json.object(out, "findings", report.getFindings(), RecoveryEndpoints::writeFindings);
+        });
+        Json.numbers(
+                json,
+                "unanswered_shards",
+                ClusterEndpoints.upTo(shards.count()).stream()
+                        .filter(shard -> !reports.containsKey(shard))
+                        .toList());
+    }
+
+    private static void writeFindings(JsonGenerator json, RecoveryFindings found) {
+        json.writeNumberProperty("calls", found.getCalls())
+                .writeNumberProperty("orders", found.getOrders())
+                .writeNumberProperty("lost", found.getLost())
+                .writeNumberProperty("confirmed", found.getConfirmed())
+                .writeNumberProperty("rejected", found.getRejected())
+                .writeNumberProperty("cancelled", found.getCancelled())
+                .writeBooleanProperty("forgot_lost_orders", found.getForgotLostOrders());
+    }
+}

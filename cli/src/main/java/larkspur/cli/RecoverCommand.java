@@ -1,0 +1,98 @@
+package larkspur.cli;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+
+@Command(
+        name = "recover",
+        sortOptions = false,
+        description = {
+            "Reconcile closed shards with the providers, and open them.",
+            "It needs both providers. With no shard closed and no fence lost, it changes nothing."
+        })
+final class RecoverCommand implements Callable<Integer> {
+    private static final String PATH = "/v1/recovery";
+    private static final Duration POLL = Duration.ofMillis(250);
+
+    /** Without any progress. It outlasts an election, and several of a provider's time-outs. */
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    /** Likewise, while all shards are open and only ask the providers whether they are right to be. */
+    private static final Duration PATIENCE_WHILE_OPEN = Duration.ofSeconds(5);
+
+    @Option(
+            names = "--take-over",
+            description =
+                    "Shut out another copy of the cluster that is still calling the providers. Its shards will close.")
+    private boolean takeOver;
+
+    @Option(
+            names = "--forget-lost-orders",
+            description =
+                    "Go on although a provider has deleted calls since the backup. Orders that only those calls name are"
+                            + " lost, and their keys can be charged again.")
+    private boolean forgetLostOrders;
+
+    @Mixin
+    private OperatorOptions operator;
+
+    private final Map<Integer, JsonNode> firstSeen = new HashMap<>();
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Api api = operator.api();
+        note(api.get(PATH));
+        boolean needed = new FenceStatus(StatusCommand.read(api)).needsRecovery();
+        RecoveryProgress after = follow(api, needed);
+        RecoveryOutcome outcome = new RecoveryOutcome(firstSeen, after);
+        operator.print(outcome.json(), outcome::print);
+        if (after.isDone() || (!needed && after.isOnlyChecking())) {
+            return ExitCode.OK;
+        }
+        throw new Failure(after.whatIsLeft());
+    }
+
+    private RecoveryProgress note(JsonNode answer) {
+        RecoveryProgress progress = new RecoveryProgress(answer);
+        progress.shards().forEach(shard -> firstSeen.putIfAbsent(FenceStatus.shard(shard), shard));
+        return progress;
+    }
+
+    /** Returns when no shard is at work any more, or none has made progress for too long. */
+    private RecoveryProgress follow(Api api, boolean needed) throws InterruptedException {
+        String options =
+                Json.MAPPER.writeValueAsString(Map.of("take_over", takeOver, "forget_lost_orders", forgetLostOrders));
+        Set<Integer> started = new HashSet<>();
+        RecoveryProgress now = note(api.post(PATH, options));
+        started.addAll(now.answered());
+        String shown = "";
+        var patience = new Deadline(PATIENCE);
+        while (true) {
+            Thread.sleep(POLL);
+            // A shard may have missed the start, and a restart of all its nodes ends its recovery.
+            if (now.hasIdleClosedShards() || !started.containsAll(now.answered())) {
+                started.addAll(note(api.post(PATH, options)).answered());
+            }
+            now = note(api.get(PATH));
+            if (now.hasEnded() && started.containsAll(now.answered())) {
+                return now;
+            }
+            if (!now.summary().equals(shown)) {
+                shown = now.summary();
+                operator.aside().println(shown);
+                patience = new Deadline(!needed && now.isOnlyChecking() ? PATIENCE_WHILE_OPEN : PATIENCE);
+            } else if (patience.hasPassed()) {
+                return now;
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package larkspur.cli;
+
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What one run of {@code recover} has found. A shard keeps the findings of its last recovery, so only those that opened during the run
+ * count.
+ *
+ * @param firstSeen each shard's first report in this run
+ */
+record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after) {
+    private static final List<String> COUNTS = List.of("calls", "orders", "lost", "confirmed", "rejected", "cancelled");
+
+    JsonNode json() {
+        ObjectNode json = Json.MAPPER.createObjectNode();
+        json.putPOJO(
+                "recovered_shards", recovered().stream().map(FenceStatus::shard).toList());
+        COUNTS.forEach(name -> json.put(name, found(name)));
+        return json.setAll((ObjectNode) after.json());
+    }
+
+    void print(PrintWriter out) {
+        List<JsonNode> recovered = recovered();
+        if (!recovered.isEmpty()) {
+            out.printf(
+                    """
+                    Recovered and opened %,d of the shards.
+                    Calls that only the providers knew of: %,d
+                    Orders decided: %,d, of which %,d were confirmed, %,d rejected and %,d cancelled. The others go on as they were.
+                    Lost orders that are back, with their totals and keys but without their baskets: %,d
+                    """,
+                    recovered.size(),
+                    found("calls"),
+                    found("orders"),
+                    found("confirmed"),
+                    found("rejected"),
+                    found("cancelled"),
+                    found("lost"));
+        } else if (after.isDone()) {
+            out.println("No shard is closed, so nothing was changed.");
+        }
+        if (recovered.stream()
+                .anyMatch(shard -> shard.at("/findings/forgot_lost_orders").asBoolean())) {
+            out.println(
+                    "A provider had deleted calls, so more orders may be lost. Look for them in the providers' own records.");
+        }
+        long undecided = RecoveryProgress.sum(after.shards().stream().filter(RecoveryProgress::isOpen), "/undecided");
+        if (undecided > 0) {
+            out.printf(
+                    "Orders that wait for a provider's answer in open shards: %,d. The nodes keep asking.%n",
+                    undecided);
+        }
+    }
+
+    private List<JsonNode> recovered() {
+        return after.shards().stream()
+                .filter(RecoveryProgress::isOpen)
+                .filter(shard -> {
+                    JsonNode was = firstSeen.getOrDefault(FenceStatus.shard(shard), shard);
+                    return RecoveryProgress.isClosed(was)
+                            || !was.path("timeline").equals(shard.path("timeline"));
+                })
+                .toList();
+    }
+
+    private long found(String name) {
+        return RecoveryProgress.sum(recovered().stream(), "/findings/" + name);
+    }
+}

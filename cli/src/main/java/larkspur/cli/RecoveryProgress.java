@@ -1,0 +1,110 @@
+package larkspur.cli;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** One answer of {@code /v1/recovery}. */
+record RecoveryProgress(JsonNode json) {
+    private static final Set<String> OPEN = Set.of("open", "upgrading");
+    private static final String NEEDS = "needs_";
+
+    List<JsonNode> shards() {
+        return json.path("shards").valueStream().toList();
+    }
+
+    Set<Integer> answered() {
+        return shards().stream().map(FenceStatus::shard).collect(toSet());
+    }
+
+    static boolean isOpen(JsonNode shard) {
+        return OPEN.contains(phase(shard));
+    }
+
+    /** One that is checking may be open or closed. */
+    static boolean isClosed(JsonNode shard) {
+        return !isOpen(shard) && !phase(shard).equals("checking");
+    }
+
+    boolean isDone() {
+        return allAnswered() && unfinished().findAny().isEmpty();
+    }
+
+    /** Whether each shard is open, or waits for an option. */
+    boolean hasEnded() {
+        return allAnswered() && unfinished().allMatch(shard -> phase(shard).startsWith(NEEDS));
+    }
+
+    boolean isOnlyChecking() {
+        return allAnswered() && shards().stream().noneMatch(RecoveryProgress::isClosed);
+    }
+
+    boolean hasIdleClosedShards() {
+        return unfinished().anyMatch(shard -> phase(shard).equals("closed"));
+    }
+
+    /** One line, which changes with every step that a shard takes. */
+    String summary() {
+        Stream<String> phases = FenceStatus.shardsBy("phase", shards().stream()).entrySet().stream()
+                .map(entry -> entry.getValue().size() + " " + entry.getKey().replace('_', ' '));
+        String silent =
+                allAnswered() ? "" : ", " + json.path("unanswered_shards").size() + " silent";
+        String wait = unfinished()
+                .filter(shard -> shard.hasNonNull("reason"))
+                .map(shard -> ". Waiting: " + Table.text(shard.path("reason")))
+                .findFirst()
+                .orElse("");
+        return "Shards: %s%s. Calls found: %,d. Orders decided: %,d, and %,d to go%s"
+                .formatted(
+                        phases.collect(joining(", ")),
+                        silent,
+                        sum(unfinished(), "/findings/calls"),
+                        sum(unfinished(), "/findings/orders"),
+                        sum(unfinished(), "/undecided"),
+                        wait);
+    }
+
+    /** For a recovery that is not done: the first thing in its way, and what to do about that. */
+    String whatIsLeft() {
+        if (!allAnswered()) {
+            return "these shards don't answer: %s. Start their nodes, and run this again"
+                    .formatted(Table.few(json.path("unanswered_shards").valueStream()));
+        }
+        JsonNode first = unfinished().findFirst().orElseThrow();
+        String advice = switch (phase(first)) {
+            case "needs_take_over" -> "Stop that cluster and run this again, or add --take-over to shut it out";
+            case "needs_forget_lost_orders" ->
+                "Use a later backup, or add --forget-lost-orders to give those orders up";
+            default -> "The nodes keep trying, and this command follows them again";
+        };
+        Set<Integer> alike = unfinished()
+                .filter(shard -> phase(shard).equals(phase(first)))
+                .map(FenceStatus::shard)
+                .collect(toSet());
+        return "not recovered, in %s: %s. %s"
+                .formatted(
+                        FenceStatus.named(alike),
+                        first.hasNonNull("reason") ? Table.text(first.path("reason")) : "still " + phase(first),
+                        advice);
+    }
+
+    static long sum(Stream<JsonNode> shards, String pointer) {
+        return shards.mapToLong(shard -> shard.at(pointer).asLong(0)).sum();
+    }
+
+    private Stream<JsonNode> unfinished() {
+        return shards().stream().filter(shard -> !isOpen(shard));
+    }
+
+    private boolean allAnswered() {
+        return json.path("unanswered_shards").isEmpty();
+    }
+
+    private static String phase(JsonNode shard) {
+        return shard.path("phase").asString();
+    }
+}
