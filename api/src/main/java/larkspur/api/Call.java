@@ -1,5 +1,6 @@
 package larkspur.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -106,6 +107,11 @@ final class Call {
 
     String id() {
         return path.get(idIndex);
+    }
+
+    /** An empty object says nothing, so it needs no content type. */
+    boolean hasFields() {
+        return !new String(exchange.request().body(), UTF_8).matches("\\s*+(\\{\\s*+}\\s*+)?");
     }
 
     /** A body with no content type is taken for JSON. A charset is ignored, as RFC 8259 says. */

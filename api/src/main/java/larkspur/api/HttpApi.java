@@ -83,7 +83,7 @@ public final class HttpApi implements HttpHandler {
                 post(
                         "/v1/customers/{customer}/orders/{id}/replay",
                         OPERATOR,
-                        orders.acting(Request.Builder::setReplay)),
+                        orders::replay),
                 post(
                         "/v1/customers/{customer}/orders/{id}/cancel",
                         OPERATOR,

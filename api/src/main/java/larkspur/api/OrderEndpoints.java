@@ -21,6 +21,7 @@ import larkspur.transport.Headers;
 
 /** The requests about one customer's orders, each of which is one question to that customer's shard. */
 final class OrderEndpoints {
+    private static final JsonInput.Shape REPLAY = JsonInput.Shape.requiring().allowing("payment_token");
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
     private static final int OK = 200;
     private static final int ACCEPTED = 202;
@@ -76,22 +77,30 @@ final class OrderEndpoints {
         return new Question(call, list.getCustomer(), Request.newBuilder().setList(list), Duration.ZERO, OK);
     }
 
-    /** An operator's action on one order, such as {@code Request.Builder::setReplay}. */
+    Runnable replay(Call call) {
+        Request.Builder request = Request.newBuilder().setReplay(name(call));
+        if (call.hasFields()) {
+            JsonInput in = call.json();
+            in.document(REPLAY, _ -> request.setPaymentToken(in.text()));
+        }
+        return act(call, request);
+    }
+
+    /** An operator's action on one order, such as {@code Request.Builder::setCancel}. */
     Route.Endpoint acting(BiFunction<Request.Builder, OrderName, Request.Builder> action) {
-        return call -> {
-            OrderName name = name(call);
-            Request.Builder request = action.apply(Request.newBuilder(), name);
-            UUID key = IdempotencyKey.readDigest(call.headers());
-            if (key != null) {
-                request.setActionKey(key.getMostSignificantBits());
-            }
-            return () -> LatestAction.find(
-                    loop,
-                    shards,
-                    latest -> new Question(
-                                    call, name.getCustomer(), request.setAfterAction(latest), Duration.ZERO, ACCEPTED)
-                            .run());
-        };
+        return call -> act(call, action.apply(Request.newBuilder(), name(call)));
+    }
+
+    private Runnable act(Call call, Request.Builder request) {
+        String customer = call.customer();
+        UUID key = IdempotencyKey.readDigest(call.headers());
+        if (key != null) {
+            request.setActionKey(key.getMostSignificantBits());
+        }
+        return () -> LatestAction.find(
+                loop,
+                shards,
+                latest -> new Question(call, customer, request.setAfterAction(latest), Duration.ZERO, ACCEPTED).run());
     }
 
     private static OrderName name(Call call) {

@@ -1,5 +1,6 @@
 package larkspur.cli;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -18,8 +19,19 @@ abstract sealed class Resolution implements Callable<Integer> {
 
     @Command(name = "replay", description = "Resume one parked order, those that match a filter, or all.")
     static final class Replay extends Resolution {
+        @Option(
+                names = "--payment-token",
+                paramLabel = "TOKEN",
+                description = "Authorize one order whose capture has failed with this new token.")
+        private @Nullable String paymentToken;
+
         Replay() {
-            super("replay", Job.REPLAYS, "the nodes' logs say why", true);
+            super("replay", Job.REPLAYS, "they are being cancelled or dismissed, or else the nodes' logs say why", true);
+        }
+
+        @Override
+        String body() {
+            return paymentToken == null ? "" : Json.MAPPER.createObjectNode().put("payment_token", paymentToken).toString();
         }
     }
 
@@ -84,11 +96,19 @@ abstract sealed class Resolution implements Callable<Integer> {
         if (order.isPresent() == many && (many || !allByDefault)) {
             throw operator.refusal("Say what to " + verb + ": either one order, or --service, --reason or --all");
         }
+        if (order.isEmpty() && !body().isEmpty()) {
+            throw operator.refusal("--payment-token belongs to one order, so name that order");
+        }
         return order.isPresent() ? resolveOne(order.get()) : resolveMany();
     }
 
+    /** Of the request for one order. */
+    String body() {
+        return "";
+    }
+
     private int resolveOne(String path) throws InterruptedException {
-        JsonNode order = dryRun ? operator.api().get(path) : operator.api().post(path + "/" + verb, "");
+        JsonNode order = dryRun ? operator.api().get(path) : operator.api().post(path + "/" + verb, body());
         operator.print(
                 order,
                 out -> Table.printFields(order, out, "id", "customer", "status", "step", "replays", "hold", "charge"));

@@ -83,17 +83,25 @@ class DeadLettersIT {
     }
 
     @Test
-    void capturesOfExpiredHoldsAreDismissed(@TempDir Path dir) throws Exception {
+    void capturesOfExpiredHoldsAreDismissedOrPaidWithANewToken(@TempDir Path dir) throws Exception {
         try (var cluster = TestCluster.up(dir)) {
             cluster.payment().setSettings("{\"hold_lifetime_s\": 20}");
             cluster.payment().setFaults("[{\"fault\": \"refuse\", \"operation\": \"capture\"}]");
             Storefront shop = cluster.storefront(0);
-            List<JsonNode> orders = List.of(shop.place("alice", Basket.PLAIN), shop.place("bob", Basket.PLAIN));
+            List<JsonNode> orders = List.of(shop.place("alice", Basket.PLAIN), shop.place("bob", Basket.PLAIN), shop.place("carol", Basket.PLAIN));
             orders.forEach(order -> shop.awaitField(order, "status", "confirmed"));
             // A hold that is past its expiry reads unknown.
             orders.forEach(order -> shop.awaitField(order, "hold", "unknown"));
             cluster.payment().setFaults("[]");
             orders.forEach(order -> shop.awaitField(order, "charge", "failed"));
+
+            JsonNode paid = orders.getLast();
+            String[] replay = {"dead-letters", "replay", "--customer=carol", "--order=" + paid.path("id").asString(), "--payment-token=tok_decline"};
+            cluster.run(replay).succeeded();
+            shop.awaitField(paid, "charge", "failed");
+            replay[replay.length - 1] = "--payment-token=tok_new";
+            cluster.run(replay).succeeded();
+            shop.awaitField(paid, "charge", "charged");
 
             String id = orders.getFirst().path("id").asString();
             cluster.run("dead-letters", "dismiss", "--customer=alice", "--order=" + id)

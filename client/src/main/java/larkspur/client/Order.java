@@ -22,7 +22,7 @@ public record Order(
         String currency,
         Instant acceptedAt,
         List<Line> lines,
-        Address shipTo,
+        @Nullable Address shipTo,
         List<Entry> history) {
 
     /** A stuck order is not final: it moves again if an operator replays or cancels it. */

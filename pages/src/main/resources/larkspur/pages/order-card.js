@@ -39,11 +39,11 @@ export function timeline(order, describe = outcome) {
 }
 
 export function receipt(order) {
-  const { name, line1, line2, city, region, postal_code, country } = order.ship_to;
+  const { name, line1, line2, city, region, postal_code, country } = order.ship_to ?? {};
   const address = [name, line1, line2, city, region, postal_code, country].filter(Boolean);
   return html`<dl class="facts">
     <dt>Items</dt>
-    <dd>${order.lines.map(
+    <dd>${order.lines.length ? "" : "No longer on record"}${order.lines.map(
       (line) => html`<div class="row spread">
         <span>${line.quantity} × <bdi>${line.sku}</bdi></span><span>${money(line.quantity * line.unit_price, order.currency)}</span>
       </div>`,
