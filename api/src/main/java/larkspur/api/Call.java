@@ -1,6 +1,7 @@
 package larkspur.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;

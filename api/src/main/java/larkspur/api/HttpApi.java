@@ -80,10 +80,7 @@ public final class HttpApi implements HttpHandler {
                 get("/v1/customers/{customer}/orders/{id}", KEY_OR_TOKEN, orders::read, "after_version", "wait"),
                 post("/v1/customers/{customer}/orders", STOREFRONT, orders::place),
                 get("/v1/customers/{customer}/orders", KEY_OR_TOKEN, orders::list, "limit", "cursor"),
-                post(
-                        "/v1/customers/{customer}/orders/{id}/replay",
-                        OPERATOR,
-                        orders::replay),
+                post("/v1/customers/{customer}/orders/{id}/replay", OPERATOR, orders::replay),
                 post(
                         "/v1/customers/{customer}/orders/{id}/cancel",
                         OPERATOR,

@@ -119,6 +119,21 @@ class ReadingTest {
         assertThat(lastRequest().getCancel().getCustomer()).isEqualTo("alice");
     }
 
+    @Test
+    void aReplayTakesANewPaymentTokenAndNothingElse() {
+        String replay = ORDERS + "/o1/replay";
+        assertThat(rig.post(replay, Rig.OPERATOR, "{\"payment_token\": \"tok_2\"}")
+                        .status())
+                .isEqualTo(202);
+        assertThat(lastRequest().getPaymentToken()).isEqualTo("tok_2");
+        assertThat(rig.post(replay, Rig.OPERATOR.with("content-type", "text/plain"), "{ }")
+                        .status())
+                .isEqualTo(202);
+        assertThat(lastRequest().getPaymentToken()).isEmpty();
+        assertProblem(rig.post(replay, Rig.OPERATOR, "{\"token\": \"tok_2\"}"), 400, "invalid_request");
+        assertProblem(rig.post(replay, Rig.OPERATOR, "{\"payment_token\": \"\"}"), 400, "invalid_request");
+    }
+
     private Request lastRequest() {
         return rig.cluster.asked.getLast().request();
     }

@@ -1,11 +1,11 @@
 package larkspur.cli;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -26,12 +26,21 @@ abstract sealed class Resolution implements Callable<Integer> {
         private @Nullable String paymentToken;
 
         Replay() {
-            super("replay", Job.REPLAYS, "they are being cancelled or dismissed, or else the nodes' logs say why", true);
+            super(
+                    "replay",
+                    Job.REPLAYS,
+                    "they are being cancelled or dismissed, or else the nodes' logs say why",
+                    true);
         }
 
         @Override
         String body() {
-            return paymentToken == null ? "" : Json.MAPPER.createObjectNode().put("payment_token", paymentToken).toString();
+            return paymentToken == null
+                    ? ""
+                    : Json.MAPPER
+                            .createObjectNode()
+                            .put("payment_token", paymentToken)
+                            .toString();
         }
     }
 

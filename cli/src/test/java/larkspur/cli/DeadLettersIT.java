@@ -88,7 +88,10 @@ class DeadLettersIT {
             cluster.payment().setSettings("{\"hold_lifetime_s\": 20}");
             cluster.payment().setFaults("[{\"fault\": \"refuse\", \"operation\": \"capture\"}]");
             Storefront shop = cluster.storefront(0);
-            List<JsonNode> orders = List.of(shop.place("alice", Basket.PLAIN), shop.place("bob", Basket.PLAIN), shop.place("carol", Basket.PLAIN));
+            List<JsonNode> orders = List.of(
+                    shop.place("alice", Basket.PLAIN),
+                    shop.place("bob", Basket.PLAIN),
+                    shop.place("carol", Basket.PLAIN));
             orders.forEach(order -> shop.awaitField(order, "status", "confirmed"));
             // A hold that is past its expiry reads unknown.
             orders.forEach(order -> shop.awaitField(order, "hold", "unknown"));
@@ -96,7 +99,13 @@ class DeadLettersIT {
             orders.forEach(order -> shop.awaitField(order, "charge", "failed"));
 
             JsonNode paid = orders.getLast();
-            String[] replay = {"dead-letters", "replay", "--customer=carol", "--order=" + paid.path("id").asString(), "--payment-token=tok_decline"};
+            String[] replay = {
+                "dead-letters",
+                "replay",
+                "--customer=carol",
+                "--order=" + paid.path("id").asString(),
+                "--payment-token=tok_decline"
+            };
             cluster.run(replay).succeeded();
             shop.awaitField(paid, "charge", "failed");
             replay[replay.length - 1] = "--payment-token=tok_new";

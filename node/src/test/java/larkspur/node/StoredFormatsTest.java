@@ -39,14 +39,14 @@ import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Every release must take over the rows of every earlier one. A file in {@code src/test/resources} holds all four stores of a
  * shard that was stopped with an order in each kind of trouble. Never change one: a release that stores something new copies
- * {@code target/shard.rows} beside them.
+ * {@code target/shard.rows} beside them, and {@code target/shard.keys}, which lists the calls that the providers had executed.
  */
 class StoredFormatsTest {
     private static final Duration MOMENT = Duration.ofMillis(200);
@@ -101,17 +101,27 @@ class StoredFormatsTest {
     private boolean healthy = true;
 
     @ParameterizedTest
-    @ValueSource(strings = "0.1.0")
-    void aShardOfAnEarlierReleaseIsReadAndSettled(String release) throws IOException {
+    @CsvSource({"0.1.0, 19", "0.2.0, 19", "0.3.0, 18"})
+    void aShardOfAnEarlierReleaseIsReadAndSettled(String release, int actions) throws IOException {
         List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows"));
-        rows.forEach(this::recall);
-        settle(rows, 19, text -> text.replaceAll("lookup(, )?", ""));
+        if (release.equals("0.1.0")) {
+            rows.forEach(this::recall);
+        } else {
+            Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".keys"))
+                    .forEach(this::executed);
+        }
+        settle(rows, actions, text -> text.replaceAll("lookup(, )?", ""));
     }
 
     @Test
     void soIsOneOfThisRelease() throws IOException {
         List<String> rows = stopInTrouble();
         Files.write(Path.of("target/shard.rows"), rows);
+        Files.write(
+                Path.of("target/shard.keys"),
+                ledgers.values().stream()
+                        .flatMap(keys -> keys.keySet().stream())
+                        .toList());
 
         assertThat(rows.stream()
                         .map(row -> row.split(" ", -1)[1])
