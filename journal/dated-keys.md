@@ -1,0 +1,27 @@
+# Telling a forgotten key from a new one
+
+With an archive, a key is dropped after eight days by default, and its repeat was charged again. [Bug 15](bug-15-keys-expire.md) shows that bounded state can't prevent this while a
+client may choose any text. That still holds, and the manual says so. But a key that holds its own time, as a UUIDv7 does, needs only one number: the age of the youngest key that was dropped.
+
+## Which unknown keys to refuse
+
+The options were compared by argument.
+
+| Rule | Why not, or why |
+|---|---|
+| Older than the window, by the leader's clock | It refuses sound orders in a cluster without an archive, which forgets nothing. A clock that jumps ahead closes the shop |
+| No younger than the archive's newest order | It needs no new state. But a filling disk archives after 10 s, while the keys stay for eight days |
+| No younger than the youngest dropped key, by the keys' own times | It is exact, but costs 7 bytes in every key's row, and stored keys lack them. One key that is dated 2099 would refuse all others for good |
+| No younger than the newest order whose key was dropped | The order's stamp is in the row already, and the check before each drop reads every row. But stamps never fall, so a clock that was once a year ahead would refuse every key for a year |
+| That, and also older than `--key-window` by the leader's clock | Chosen. A fresh key is refused only if the leader's clock is more than a window ahead now, and was also far ahead a week ago |
+
+The stamp is the leader's time, and the key's is the storefront's. So an hour is added for a storefront whose clock is ahead. A key that is dated further ahead can make a second order for about as long as its lead, just after it was dropped.
+
+Release 0.3.0 kept no record of what it dropped. Such a shard takes its archive's newest stamp, which is too high and so safe. For about a day after the upgrade it refuses unknown keys that are seven days old, where eight would do.
+
+The check comes before `backlog_full`, since that answer says that no order exists under the key. A shard that has dropped nothing reads one cell that it had read anyway, and doesn't look at the key.
+
+## Runs
+
+On three real nodes with `--archive-after 2s --key-window 8s`, a UUIDv7 that was 30 days old was accepted while nothing had been dropped. A new one, repeated every second, got its order for 14 s and then `key_expired`.
+A plain key beside it made a second order. `ClientKeysTest` has the clocks and the upgrade.
