@@ -118,9 +118,6 @@ final class Problem extends RuntimeException {
                         409,
                         "capture_not_failed",
                         "Only a confirmed order whose capture has failed takes a new payment token.");
-            case RESTORED_ALONE ->
-                unavailable(
-                        "One service of its shard was restored from a backup without the others, so no new order could finish.");
             case NOT_RECONCILED ->
                 unavailable(
                         "All nodes of its shard have restarted, so the order is being checked with the providers. Ask again later.");

@@ -18,7 +18,6 @@ public enum CallFormat implements Call.Format {
     ORDERS;
 
     private static final List<Operation> OPERATIONS = List.of(Operation.values());
-    private static final List<Call.Doubt> DOUBTS = List.of(Call.Doubt.values());
 
     @Override
     @SuppressWarnings("EnumOrdinal")
@@ -26,22 +25,18 @@ public enum CallFormat implements Call.Format {
         record.number(Operation.of(call).ordinal());
         CallRequest.in(call).write(record);
         call.key().write(record);
-        record.number(call.replay())
-                .number(call.doubt().ordinal())
-                .number(call.incarnation())
-                .number(call.deadline());
+        record.number(call.replay()).flag(call.inDoubt()).number(call.deadline());
     }
 
     @Override
     public Call read(RecordReader record) {
-        return new Call(
-                OPERATIONS.get(record.count()),
-                CallRequest.read(record),
-                CallKey.read(record),
-                record.count(),
-                DOUBTS.get(record.count()),
-                record.count(),
-                record.number());
+        Operation operation = OPERATIONS.get(record.count());
+        CallRequest request = CallRequest.read(record);
+        CallKey key = CallKey.read(record);
+        int replay = record.count();
+        boolean inDoubt = record.flag();
+        record.skip(record.format() < 3 ? 1 : 0);
+        return new Call(operation, request, key, replay, inDoubt, record.number());
     }
 
     @Override
@@ -56,9 +51,7 @@ public enum CallFormat implements Call.Format {
                 .setKey(call.key().text(id, call.operation()))
                 .setTries(call.key().tries())
                 .setInDoubt(call.inDoubt())
-                .setClosing(call.doubt() == Call.Doubt.CLOSING)
                 .setTraceparent(subject.traceparent())
-                .setIncarnation(call.incarnation())
                 .setDeadline(call.deadline())
                 .build();
     }
@@ -72,8 +65,7 @@ public enum CallFormat implements Call.Format {
                 loadRequest(subject, stored.getRequest()),
                 keyOf(stored, operation),
                 stored.getReplay(),
-                doubtOf(stored),
-                stored.getIncarnation(),
+                stored.getInDoubt(),
                 stored.getDeadline());
     }
 
@@ -85,15 +77,7 @@ public enum CallFormat implements Call.Format {
                 Decision.notedUnder(key).map(decision -> CallRequest.toNote(decision, ByteString.EMPTY, true));
         CallRequest request = note.orElseGet(() -> CallRequest.lost((Operation) operation));
         // With a deadline that has passed, the key is closed and nothing is sent.
-        return new Call(
-                operation, request, key, stored.getReplay(), Call.Doubt.SENT, 0, note.isPresent() ? 0 : Holds.GONE);
-    }
-
-    private static Call.Doubt doubtOf(StoredCall stored) {
-        if (stored.getClosing()) {
-            return Call.Doubt.CLOSING;
-        }
-        return stored.getInDoubt() ? Call.Doubt.SENT : Call.Doubt.NONE;
+        return new Call(operation, request, key, stored.getReplay(), true, note.isPresent() ? 0 : Holds.GONE);
     }
 
     private static CallKey keyOf(StoredCall stored, Call.Operation operation) {

@@ -76,11 +76,12 @@ final class EventFormat {
                 out.getShipmentBookedBuilder().setTrackingNumber(tracking).setHoldExpiresAt(expiresAt);
             case Undeliverable _ -> out.getUndeliverableBuilder();
             case ShipmentCancelled _ -> out.getShipmentCancelledBuilder();
-            case StepDelayed(Step step, long failing, long next) ->
+            case StepDelayed(Step step, long failing, long next, boolean elsewhere) ->
                 out.getStepDelayedBuilder()
                         .setStep(step)
                         .setFailingMillis(failing)
-                        .setNextAttemptAt(next);
+                        .setNextAttemptAt(next)
+                        .setElsewhere(elsewhere);
             case StepParked(Step step, Reason reason, String error, boolean clean) ->
                 out.getStepParkedBuilder()
                         .setStep(step)
@@ -161,7 +162,8 @@ final class EventFormat {
                 new StepDelayed(
                         in.getStepDelayed().getStep(),
                         in.getStepDelayed().getFailingMillis(),
-                        in.getStepDelayed().getNextAttemptAt());
+                        in.getStepDelayed().getNextAttemptAt(),
+                        in.getStepDelayed().getElsewhere());
             case STEP_PARKED ->
                 new StepParked(parked.getStep(), parked.getReason(), parked.getError(), parked.getClean());
             case FOLLOW_UP_PARKED -> new FollowUpParked(parked.getStep(), parked.getReason(), parked.getError());

@@ -35,8 +35,7 @@ public record Ledger(String order, List<Verdict> verdicts) {
 
     /** Whether the verdict is that of a request which the step knows that it has sent. */
     public boolean isAnswerTo(Call call, Verdict verdict) {
-        return call.doubt() == Call.Doubt.SENT
-                && verdict.getKey().equals(call.key().text(order, call.operation()));
+        return call.inDoubt() && verdict.getKey().equals(call.key().text(order, call.operation()));
     }
 
     public Ledger withoutDeclines() {

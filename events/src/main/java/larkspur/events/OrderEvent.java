@@ -95,7 +95,7 @@ public sealed interface OrderEvent extends Message.Payload {
     record ShipmentCancelled() implements OrderEvent {}
 
     // From any step.
-    record StepDelayed(Step step, long failingMillis, long nextAttemptAt) implements OrderEvent {}
+    record StepDelayed(Step step, long failingMillis, long nextAttemptAt, boolean elsewhere) implements OrderEvent {}
 
     /** The order waits for an operator. It is clean if the step's forward call certainly has no effect, now or later. */
     record StepParked(Step step, Reason reason, String error, boolean clean) implements OrderEvent {}

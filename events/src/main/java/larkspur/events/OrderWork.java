@@ -28,6 +28,6 @@ public record OrderWork(
     }
 
     public void publish(OrderEvent event) {
-        tx.publish(new Message(subject, replay, false, event));
+        tx.publish(new Message(subject, replay, event));
     }
 }

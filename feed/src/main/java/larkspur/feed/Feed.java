@@ -179,7 +179,7 @@ public final class Feed {
         }
 
         ReadFeed report() {
-            ReadFeed.Builder report = ReadFeed.newBuilder().setIncarnation(page.getIncarnation());
+            ReadFeed.Builder report = ReadFeed.newBuilder().setStarts(page.getStarts());
             List<EventName> names =
                     page.getEventsList().stream().map(FeedOutbox::nameOf).toList();
             if (wasAside) {

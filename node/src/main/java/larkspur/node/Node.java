@@ -179,11 +179,9 @@ public record Node(
         return List.of(
                 Participant.of(intake).consulting(payment, warehouse),
                 Participant.calling(new StepService(new Payment()), payment.provider(), payment.gate(), retryBudget),
-                Participant.calling(new StepService(new Stock()), warehouse.provider(), warehouse.gate(), retryBudget)
-                        .consulting(payment),
+                Participant.calling(new StepService(new Stock()), warehouse.provider(), warehouse.gate(), retryBudget),
                 Participant.calling(
-                                new StepService(new Shipping()), warehouse.provider(), warehouse.gate(), retryBudget)
-                        .consulting(payment));
+                        new StepService(new Shipping()), warehouse.provider(), warehouse.gate(), retryBudget));
     }
 
     /** Lets operators rehearse poison: payment throws on one customer's events. */

@@ -188,7 +188,8 @@ class ChoreographyTest {
                                 order,
                                 call,
                                 Duration.ofMillis(bench.random.nextInt(9000)),
-                                Duration.ofSeconds(1));
+                                Duration.ofSeconds(1),
+                                false);
                 step.calls.add(sent);
             } else if (troubled && !forward && chance(0.3)) {
                 step.caller().onFollowUpFailed(step, order, call, "down", BUDGET);
@@ -198,7 +199,7 @@ class ChoreographyTest {
                 if (inDoubt && chance(0.5)) {
                     execute(sent);
                 }
-                step.caller().onAbandoned(step, order, call.withDoubt(inDoubt), "down");
+                step.caller().onAbandoned(step, order, call.withDoubt(inDoubt), "down", false);
             } else if (troubled && !call.inDoubt() && !step.caller().insistsOn(call) && chance(0.08)) {
                 step.caller().onInvalid(step, order, call, "400");
             } else {

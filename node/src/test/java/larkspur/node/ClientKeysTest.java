@@ -128,10 +128,7 @@ class ClientKeysTest {
         }
         passWindows(windowsAway);
         bench.stock.publish(new Message(
-                bench.stock.subject(keyOf(order)),
-                0,
-                false,
-                new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
+                bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
         bench.deliverAll();
         assertThat(chore(Chore.newBuilder()
                                 .setRestore(Restore.newBuilder().setEdition(1).setCopy(copy)))
@@ -292,10 +289,7 @@ class ClientKeysTest {
                 .getGathered();
         bench.intake.holdInSlots();
         bench.stock.publish(new Message(
-                bench.stock.subject(keyOf(order)),
-                0,
-                false,
-                new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
+                bench.stock.subject(keyOf(order)), 0, new FollowUpParked(Step.STOCK, Reason.PROVIDER_REFUSED, "400")));
         bench.deliverAll();
         chore(Chore.newBuilder().setRelease(Copies.newBuilder().addCopies(gathered.getCopies(0))));
 

@@ -174,7 +174,13 @@ class IntakeTest {
         Sent call = bench.payment.calls.getFirst();
         bench.payment
                 .caller()
-                .onDelayed(bench.payment, call.subject(), call.call(), Duration.ofSeconds(1), Duration.ofSeconds(2));
+                .onDelayed(
+                        bench.payment,
+                        call.subject(),
+                        call.call(),
+                        Duration.ofSeconds(1),
+                        Duration.ofSeconds(2),
+                        false);
         bench.deliverAll();
         Order backingOff = bench.read(order);
         bench.wallMillis += 3000;

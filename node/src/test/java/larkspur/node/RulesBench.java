@@ -67,7 +67,7 @@ final class RulesBench {
     long elapsedMillis;
     boolean shortOfDisk;
     int shard;
-    int incarnation = 1;
+    int starts = 1;
     int timeline;
 
     RulesBench(long seed, long backlogLimit) {
@@ -196,7 +196,6 @@ final class RulesBench {
         final Service service;
         final NavigableMap<ByteString, ByteString> rows = new TreeMap<>(Bytes::compare);
         final List<Sent> calls = new ArrayList<>();
-        final List<Subject> lookUps = new ArrayList<>();
         final Map<ByteString, List<Envelope>> parked = new HashMap<>();
         private final Map<String, Deque<Envelope>> inbox = new LinkedHashMap<>();
         /** The states that are held as in a slot, and so are newer than their rows. */
@@ -249,7 +248,7 @@ final class RulesBench {
 
         void giveUp(boolean inDoubt) {
             Sent sent = calls.removeFirst();
-            caller().onAbandoned(this, sent.subject(), sent.call().withDoubt(inDoubt), "down");
+            caller().onAbandoned(this, sent.subject(), sent.call().withDoubt(inDoubt), "down", false);
         }
 
         /** Answers the oldest call, and lets all that follows from it happen. */
@@ -404,23 +403,13 @@ final class RulesBench {
         }
 
         @Override
-        public void lookUp(Subject subject, long token) {
-            lookUps.add(subject);
-        }
-
-        @Override
-        public void lookUpAt(int provider, Subject subject, long token) {
-            lookUps.add(subject);
-        }
-
-        @Override
         public int timeline() {
             return timeline;
         }
 
         @Override
-        public int incarnation() {
-            return incarnation;
+        public int starts() {
+            return starts;
         }
 
         @Override
@@ -445,22 +434,17 @@ final class RulesBench {
 
         @Override
         public void defer(Message event) {
-            deferred.add(event.setAsideIn(incarnation).toBuilder().clearOld().build());
+            deferred.add(event.setAside());
         }
 
         @Override
         public void park(Message event) {
             parked.computeIfAbsent(event.subject().key(), _ -> new ArrayList<>())
-                    .add(event.setAsideIn(incarnation));
+                    .add(event.setAside());
         }
 
         @Override
         public <M extends MessageLite> void awaitChange(Table<M> table, ByteString key, Predicate<M> matters) {}
-
-        @Override
-        public boolean hasLostEvents(String service) {
-            return false;
-        }
 
         @Override
         public long providerMillis(Subject subject) {

@@ -392,6 +392,6 @@ class HttpProviderTest {
     }
 
     private static Call call(Operation operation, CallRequest request) {
-        return new Call(operation, request, new CallKey(1, "k1"), 0, Call.Doubt.NONE, 1, 0);
+        return new Call(operation, request, new CallKey(1, "k1"), 0, false, 0);
     }
 }

@@ -6,20 +6,10 @@ import larkspur.rules.v1.StoredCall;
  * One request to a provider, about a subject.
  *
  * @param replay how often an operator had replayed the subject when the work behind this call began
- * @param incarnation the store's, when its service last knew all that had been done for the subject. If that is not the present
- *     one, the subject is looked up before the call is made
+ * @param inDoubt whether a request under its key may have executed, or may yet. That key must be closed before another is used
  * @param deadline the {@linkplain Transaction#providerMillis provider's time} from which the call must not be made, or 0
  */
-public record Call(
-        Operation operation, Request request, CallKey key, int replay, Doubt doubt, int incarnation, long deadline) {
-    /** Whether a request under the call's key may have executed, or may yet. Stored by position. */
-    public enum Doubt {
-        NONE,
-        /** One has been sent. */
-        SENT,
-        /** A look-up is closing the key, and none has been sent, unless at a time which a restore has forgotten. */
-        CLOSING
-    }
+public record Call(Operation operation, Request request, CallKey key, int replay, boolean inDoubt, long deadline) {
 
     /** Something that a provider does. */
     public interface Operation {
@@ -52,24 +42,15 @@ public record Call(
         Call load(Subject subject, StoredCall stored);
 
         /**
-         * Stands in for a call that can't be loaded. It has only the key, is in doubt, and needs reconciling, so its service can
+         * Stands in for a call that can't be loaded. It has only the key and is in doubt, so its service can
          * adopt what the provider has done, or else park it.
          */
         Call salvage(Operation operation, StoredCall stored);
     }
 
-    /** Whether its key must be closed before another is used. */
-    public boolean inDoubt() {
-        return doubt != Doubt.NONE;
-    }
-
     /** Each provider witnesses only what it has heard, so some calls are safe only once both have vouched for the store. */
     public boolean needsBothFences() {
         return operation.needsBothFences() || request.needsBothFences(operation);
-    }
-
-    public Call closing() {
-        return inDoubt() ? this : new Call(operation, request, key, replay, Doubt.CLOSING, incarnation, deadline);
     }
 
     /** The same call under its next key, which is not in doubt. */
@@ -78,22 +59,18 @@ public record Call(
     }
 
     public Call withKey(CallKey other) {
-        return new Call(operation, request, other, replay, doubt, incarnation, deadline);
+        return new Call(operation, request, other, replay, inDoubt, deadline);
     }
 
     public Call withDoubt(boolean sent) {
-        return new Call(operation, request, key, replay, sent ? Doubt.SENT : Doubt.NONE, incarnation, deadline);
+        return new Call(operation, request, key, replay, sent, deadline);
     }
 
     public Call inReplay(int number) {
-        return new Call(operation, request, key, number, doubt, incarnation, deadline);
-    }
-
-    public Call asOf(int number) {
-        return number == incarnation ? this : new Call(operation, request, key, replay, doubt, number, deadline);
+        return new Call(operation, request, key, number, inDoubt, deadline);
     }
 
     public Call asking(Request other, long otherDeadline) {
-        return new Call(operation, other, key, replay, doubt, incarnation, otherDeadline);
+        return new Call(operation, other, key, replay, inDoubt, otherDeadline);
     }
 }

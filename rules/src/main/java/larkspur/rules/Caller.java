@@ -9,7 +9,7 @@ import larkspur.rules.v1.Verdict;
 
 /**
  * A service that calls a provider. Each {@link Transaction#call} executes at most once, and ends in exactly one of {@link
- * #onVerdict}, {@link #onInvalid}, {@link #onUnusable}, {@link #onAbandoned}, {@link #onExpired} and {@link #reconcile}.
+ * #onVerdict}, {@link #onInvalid}, {@link #onUnusable}, {@link #onAbandoned} and {@link #onExpired}.
  */
 public interface Caller extends Service {
     /**
@@ -48,35 +48,15 @@ public interface Caller extends Service {
     void onExpired(Transaction tx, Subject subject, Call call);
 
     /**
-     * The call is of an earlier {@linkplain Transaction#incarnation incarnation}, so its key has been closed and its subject
-     * looked up.
+     * A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is.
      *
-     * @return the call to make, under a key that has not been used, or nothing if the verdicts have settled it
-     * @throws UnreadableException as {@link #onVerdict} does
+     * @param elsewhere whether it was the other provider that failed, without whose word the call could not leave
      */
-    Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts);
-
-    /** Whether the subject may be older than a cold start. Keys of its calls may then have been closed in a time that a restore has forgotten. */
-    default boolean predatesColdStart(Transaction tx, Subject subject) {
-        return tx.incarnation() > 1;
-    }
-
-    /** A forward call has spent its budget. It may be in doubt, and may be given to {@link Transaction#call} again as it is. */
-    void onAbandoned(Transaction tx, Subject subject, Call call, String error);
-
-    /** The same, but it was another provider that failed, at which the subject had to be looked up first. */
-    default void onAbandonedElsewhere(Transaction tx, Subject subject, Call call, String error) {
-        onAbandoned(tx, subject, call, error);
-    }
+    void onAbandoned(Transaction tx, Subject subject, Call call, String error, boolean elsewhere);
 
     /** A forward call has failed and will be tried again. Calls that only wait for a provider that is down are not reported. */
-    void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn);
-
-    /** The same, but it was another provider that failed, as for {@link #onAbandonedElsewhere}. */
-    default void onDelayedElsewhere(
-            Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
-        onDelayed(tx, subject, call, failingFor, nextAttemptIn);
-    }
+    void onDelayed(
+            Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn, boolean elsewhere);
 
     /**
      * A follow-up has failed and will be tried again. A forward call that waits for it spends this retry budget meanwhile.

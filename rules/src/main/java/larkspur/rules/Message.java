@@ -21,16 +21,15 @@ public final class Message {
     private final int type;
     private final Subject subject;
     private final int replay;
-    private final boolean reconcile;
     private final @Nullable Payload payload;
     private @Nullable Envelope envelope;
 
-    /** The number and the flag are those of an {@link Envelope}. */
-    public Message(Subject subject, int replay, boolean reconcile, Payload payload) {
+    /** The number is that of an {@link Envelope}. */
+    public Message(Subject subject, int replay, Payload payload) {
         this.type = payload.type();
         this.subject = subject;
         this.replay = replay;
-        this.reconcile = reconcile;
+
         this.payload = payload;
     }
 
@@ -40,7 +39,7 @@ public final class Message {
         this.type = envelope.getType();
         this.subject = subject;
         this.replay = envelope.getReplay();
-        this.reconcile = envelope.getReconcile();
+
         this.payload = null;
         this.envelope = envelope;
     }
@@ -50,7 +49,7 @@ public final class Message {
         if (same.equals(subject)) {
             return this;
         }
-        return payload == null ? new Message(same, envelope()) : new Message(same, replay, reconcile, payload);
+        return payload == null ? new Message(same, envelope()) : new Message(same, replay, payload);
     }
 
     public int type() {
@@ -65,18 +64,9 @@ public final class Message {
         return replay;
     }
 
-    public boolean reconcile() {
-        return reconcile;
-    }
-
-    /** See {@link Envelope#getOld}. */
-    public boolean isOld() {
-        return envelope != null && envelope.getOld();
-    }
-
     /** Whether its subscriber has set it aside before. */
     public boolean isRepeated() {
-        return envelope != null && envelope.getIncarnation() != 0;
+        return envelope != null && envelope.getSetAside();
     }
 
     /** For how long its subscriber has been deferring it, at this reading of the store's elapsed time. */
@@ -90,11 +80,8 @@ public final class Message {
     }
 
     /** As a subscriber keeps it. */
-    public Envelope setAsideIn(int incarnation) {
-        return envelope().toBuilder()
-                .setIncarnation(incarnation)
-                .clearDeferredAt()
-                .build();
+    public Envelope setAside() {
+        return envelope().toBuilder().setSetAside(true).clearDeferredAt().build();
     }
 
     public Envelope envelope() {
@@ -104,7 +91,6 @@ public final class Message {
                     .setSubject(subject.key())
                     .setReplay(replay)
                     .setTraceparent(subject.traceparent())
-                    .setReconcile(reconcile)
                     .setPayload(Objects.requireNonNull(payload).encode(subject))
                     .build();
         }

@@ -1,17 +1,13 @@
 package larkspur.rules;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import larkspur.rules.v1.Verdict;
 
 /**
  * One service's rules: plain functions from a transaction and an input to effects. They do no I/O and keep no state of
  * their own, so one instance serves every shard. If a method throws, its transaction has no effect.
  */
 public interface Service {
-    /** The token of an answer that has the verdicts of one provider only. */
-    long ONE_PROVIDER = -1;
 
     /** Also names its stores, so it never changes. */
     String name();
@@ -39,18 +35,6 @@ public interface Service {
 
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Message event, String error);
-
-    /** The answer to {@link Transaction#lookUp}: each provider's verdicts, in the order of their execution. */
-    default void onLookedUp(Transaction tx, Subject subject, long token, List<Verdict> verdicts) {}
-
-    /**
-     * A look-up was asked for a few seconds ago, and may be held up by a provider that is down.
-     *
-     * @return true to have each provider asked by itself. Their answers have the token {@link #ONE_PROVIDER}
-     */
-    default boolean wantsPartialLookUp(Transaction tx, Subject subject) {
-        return false;
-    }
 
     /** The part of {@link #upkeep} that deletes rows. It goes on while the rest waits for room on the disks. */
     default void prune(Transactions store) {}

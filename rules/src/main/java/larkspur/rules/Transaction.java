@@ -36,26 +36,11 @@ public interface Transaction extends Rows {
     /** Records the intent to call the service's provider. */
     void call(Subject subject, Call call);
 
-    /**
-     * Asks the providers what they have done for the subject, and gives the answer and the token to {@link Service#onLookedUp}. The
-     * request is not stored, and is dropped if it fails or too many wait, so ask again for as long as the answer is needed.
-     */
-    void lookUp(Subject subject, long token);
-
-    /** The same at one provider, by its place among those that the service consults. */
-    void lookUpAt(int provider, Subject subject, long token);
-
-    /**
-     * From 1, and one more after each cold start: a start with no replica having stayed up. The disks may then be old copies, so
-     * what was written in an earlier incarnation may be behind what the providers have done.
-     */
-    int incarnation();
+    /** 1 in a new store, and one more after each cold start or recovery. Numbers that were handed out before one may have been forgotten. */
+    int starts();
 
     /** From 0, and higher after each recovery of the shard. What was written in an earlier timeline may have been lost since. */
     int timeline();
-
-    /** Whether this service, or one of its subscribers, is known to have been restored by itself in this shard. Its streams have then stopped. */
-    boolean hasLostEvents(String service);
 
     /** The subject's parked events, oldest first. */
     List<Envelope> parked(ByteString subject);

@@ -13,9 +13,11 @@ import larkspur.saga.fence.GroupFence;
 import larkspur.saga.fence.Region;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
+import larkspur.saga.messaging.SiblingGroups;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
 import larkspur.saga.transactions.Header;
+import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
 
 /**
@@ -23,10 +25,18 @@ import larkspur.saga.transactions.Surroundings;
  * take another's events in the very entry that makes them: both commit, or neither does.
  */
 final class GroupRuntime implements Store.Leader {
+    final SiblingGroups siblings;
     private final GroupStore group;
     private final List<ServiceRuntime> services;
 
-    GroupRuntime(Surroundings world, LeaderRouter router, GroupId id, Store store, List<ServiceRuntime.Setup> setups) {
+    /** The others are the first store of each of the shard's other groups. */
+    GroupRuntime(
+            Surroundings world,
+            LeaderRouter router,
+            GroupId id,
+            Store store,
+            List<ServiceRuntime.Setup> setups,
+            List<StoreId> others) {
         LocalDelivery local = new LocalDelivery();
         boolean hasData = setups.stream()
                 .anyMatch(setup ->
@@ -53,8 +63,18 @@ final class GroupRuntime implements Store.Leader {
         for (int index = 0; index < steps.size(); index++) {
             steps.get(index).precede(steps.subList(index + 1, steps.size()));
         }
+        this.siblings = new SiblingGroups(
+                services.stream().map(service -> service.store).toList(), others, router);
         group.slots().recover(number -> numbered(number).dispatcher()::recover);
         services.forEach(ServiceRuntime::start);
+    }
+
+    boolean isCurrent() {
+        return services.getFirst().store.isCurrent();
+    }
+
+    GroupFence fence() {
+        return group.fence();
     }
 
     List<ServiceRuntime> services() {

@@ -14,7 +14,7 @@ import larkspur.saga.gate.Gate;
 /**
  * A service, and the way to its provider if it has one.
  *
- * @param ledgers the other providers at which it looks subjects up: on request, and before a forward call that needs reconciling
+ * @param ledgers the providers at which recovery looks its subjects up
  */
 public record Participant(Service service, Optional<Outlet> outlet, List<LedgerSource> ledgers) {
     public static Participant of(Service service) {

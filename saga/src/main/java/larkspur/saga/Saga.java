@@ -3,6 +3,7 @@ package larkspur.saga;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import larkspur.saga.routing.Requests;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.v1.GroupStatement;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Saga {
     private final LeaderRouter router;
     private final Roster roster;
     private final Map<StoreId, ServiceRuntime> runtimes = new HashMap<>();
+    private final Map<GroupId, GroupRuntime> groups = new HashMap<>();
     private final Map<String, Share> shares = new HashMap<>();
     private final Map<StoreId, InheritedVerdicts> inheritances = new HashMap<>();
     private final Map<String, Requests<?, ?>> requestsByService = new HashMap<>();
@@ -87,6 +90,7 @@ public final class Saga {
     /** Sets the services whose stores a group holds to work on it. Give this to {@link Stores#place}. */
     public Store.Leader lead(GroupId group, Store store) {
         List<ServiceRuntime.Setup> setups = new ArrayList<>();
+        Map<GroupId, StoreId> others = new LinkedHashMap<>();
         List<Participant> participants = participantsOfShard.apply(group.shard());
         for (Participant participant : participants) {
             StoreId id = new StoreId(participant.service().name(), group.shard());
@@ -99,9 +103,12 @@ public final class Saga {
                         roster,
                         share,
                         inheritance(id)));
+            } else {
+                others.putIfAbsent(placement.groupOf(id), id);
             }
         }
-        GroupRuntime runtime = new GroupRuntime(world, router, group, store, setups);
+        GroupRuntime runtime = new GroupRuntime(world, router, group, store, setups, List.copyOf(others.values()));
+        groups.put(group, runtime);
         runtime.services().forEach(service -> runtimes.put(service.store.id(), service));
         return runtime;
     }
@@ -113,12 +120,23 @@ public final class Saga {
 
     /** The fence of a group that this node leads. */
     public Optional<GroupFence> fenceOf(GroupId group) {
-        return runtimes.values().stream()
-                .map(runtime -> runtime.store)
-                .filter(store ->
-                        store.isCurrent() && placement.groupOf(store.id()).equals(group))
-                .findAny()
-                .map(ServiceStore::fence);
+        return led(group).map(GroupRuntime::fence);
+    }
+
+    private Optional<GroupRuntime> led(GroupId group) {
+        return Optional.ofNullable(groups.get(group)).filter(GroupRuntime::isCurrent);
+    }
+
+    private void hear(StoreId id, GroupStatement statement) {
+        Optional<GroupRuntime> group = led(placement.groupOf(id));
+        if (group.isPresent()) {
+            group.get().siblings.hear(statement);
+        } else if (!statement.getPassedOn()) {
+            router.send(
+                    leaderOf(id),
+                    id,
+                    SagaMessage.newBuilder().setStatement(statement.toBuilder().setPassedOn(true)));
+        }
     }
 
     private static List<Service> subscribersOf(Service sender, List<Participant> participants) {
@@ -162,6 +180,8 @@ public final class Saga {
             }
         } else if (message.hasReceipt() && runtime != null) {
             runtime.outbox.acknowledge(message.getReceipt());
+        } else if (message.hasStatement()) {
+            hear(id, message.getStatement());
         } else if (message.hasBequest()) {
             inheritance(id).take(message.getBequest());
         } else if (message.hasQuestion() && requests != null) {

@@ -9,8 +9,6 @@ import larkspur.rules.Service;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.calls.Dispatcher;
 import larkspur.saga.calls.InheritedVerdicts;
-import larkspur.saga.calls.LookUpQueue;
-import larkspur.saga.calls.PartialLookUps;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
@@ -47,8 +45,6 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     final ServiceStore store;
     final Outbox outbox;
     final Inbox inbox;
-    private final LookUpQueue lookUps;
-    private final PartialLookUps partialLookUps;
     private final @Nullable Dispatcher dispatcher;
 
     ServiceRuntime(
@@ -62,8 +58,6 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
-        this.lookUps = new LookUpQueue(store, participant.ledgers());
-        this.partialLookUps = new PartialLookUps(store, participant.ledgers(), lookUps);
         this.dispatcher = participant
                 .outlet()
                 .map(outlet -> new Dispatcher(store, outlet, providers, router, setup.inherited()))
@@ -125,11 +119,6 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     }
 
     @Override
-    public boolean hasLostEvents(String service) {
-        return outbox.hasLostEvents(service);
-    }
-
-    @Override
     public void check(Call call) {
         dispatcher().check(call);
     }
@@ -137,17 +126,6 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     @Override
     public void call(Slot subject, Call call) {
         dispatcher().add(subject, call);
-    }
-
-    @Override
-    public void lookUp(Slot subject, long token) {
-        lookUps.add(subject, token);
-        partialLookUps.watch(subject.key());
-    }
-
-    @Override
-    public void lookUpAt(int provider, Slot subject, long token) {
-        partialLookUps.add(provider, subject, token);
     }
 
     /** Returns whether it has more to do at once. */
@@ -161,8 +139,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         }
         boolean busy = store.service().upkeep(store::attemptPiece);
         busy |= inbox.retryFailed();
-        lookUps.startWaiting();
-        partialLookUps.upkeep();
+
         busy |= dispatcher != null && dispatcher.upkeep();
         return busy;
     }

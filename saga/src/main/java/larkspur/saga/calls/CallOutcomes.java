@@ -70,14 +70,7 @@ final class CallOutcomes {
 
     /** The same for a call that has spent its budget. */
     boolean abandon(Task task, String error, boolean elsewhere) {
-        return park(task, tx -> {
-                    if (elsewhere) {
-                        caller.onAbandonedElsewhere(tx, subjectOf(task), task.call, error);
-                    } else {
-                        caller.onAbandoned(tx, subjectOf(task), task.call, error);
-                    }
-                })
-                == null;
+        return park(task, tx -> caller.onAbandoned(tx, subjectOf(task), task.call, error, elsewhere)) == null;
     }
 
     private @Nullable Decision decide(Task task, Verdict verdict, boolean lookedUp, long tookMillis) {
@@ -146,13 +139,7 @@ final class CallOutcomes {
     private Wait reportDelay(Task task, Wait wait, boolean elsewhere) {
         Duration failing = Duration.ofMillis(failingMillis(task));
         Duration next = Duration.ofMillis(wait.millis());
-        store.attempt(tx -> {
-            if (elsewhere) {
-                caller.onDelayedElsewhere(tx, task.subject, task.call, failing, next);
-            } else {
-                caller.onDelayed(tx, task.subject, task.call, failing, next);
-            }
-        });
+        store.attempt(tx -> caller.onDelayed(tx, task.subject, task.call, failing, next, elsewhere));
         return wait;
     }
 

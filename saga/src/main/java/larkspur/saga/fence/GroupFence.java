@@ -49,6 +49,8 @@ public final class GroupFence {
     private Fence fence;
     private State state;
     private boolean holdsAll;
+    private String siblingsClosedReason = "";
+    private boolean awaitsSiblings;
 
     /**
      * Call it before anything else writes in this term.
@@ -72,7 +74,7 @@ public final class GroupFence {
         Optional<StoredFence> stored = FenceRow.read(store);
         this.row = stored.orElseGet(() -> StoredFence.newBuilder()
                 .setLineage(lineage.id())
-                .setFence(new Fence(0, 1, random.nextLong()).text())
+                .setFence(new Fence(0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
                 .build());
         this.fence = Fence.parse(row.getFence());
@@ -98,16 +100,16 @@ public final class GroupFence {
     }
 
     public State state() {
-        return state;
+        return state == State.OPEN && !siblingsClosedReason.isEmpty() ? State.CLOSED : state;
     }
 
     public boolean isOpen() {
-        return state == State.OPEN;
+        return state() == State.OPEN;
     }
 
     /** Whether the group may make calls, do background work, and pass events to other groups. */
     public boolean isWorking() {
-        return isOpen();
+        return isOpen() && !awaitsSiblings;
     }
 
     /** Whether every region {@linkplain RegionFence#isHeld holds} the latest fence, as is usual. */
@@ -115,9 +117,28 @@ public final class GroupFence {
         return holdsAll;
     }
 
-    /** Why the group is closed, or "" if it is open. */
+    /** Why the shard is closed, or "" if it is open. */
     public String closedReason() {
+        return ownClosedReason().isEmpty() ? siblingsClosedReason : ownClosedReason();
+    }
+
+    /** The same, but "" if only another of the shard's groups has closed. */
+    public String ownClosedReason() {
         return row.getClosedReason();
+    }
+
+    /**
+     * Takes the news of the shard's other groups.
+     *
+     * @param closedReason why one of them is closed, or ""
+     * @param awaited whether this group must not work until it has heard more of them
+     */
+    public void followSiblings(String closedReason, boolean awaited) {
+        if (awaited != awaitsSiblings || !closedReason.equals(siblingsClosedReason)) {
+            siblingsClosedReason = closedReason;
+            awaitsSiblings = awaited;
+            changed();
+        }
     }
 
     /** The latest that the group has drawn. */
@@ -149,10 +170,14 @@ public final class GroupFence {
         for (int index = 0; index < regions.size(); index++) {
             RegionFence region = regions.get(index);
             if (!region.isHeld() && region.lastFailed().isEmpty()) {
-                return isOpen() && loop.nanoTime() - beganNanos < REQUESTS_WAIT.toNanos();
+                return isOpen() && hasJustBegun();
             }
         }
-        return false;
+        return awaitsSiblings && isOpen() && hasJustBegun();
+    }
+
+    private boolean hasJustBegun() {
+        return loop.nanoTime() - beganNanos < REQUESTS_WAIT.toNanos();
     }
 
     /** Has the task run whenever the group closes or opens, or a region answers a request for the fence. */
@@ -181,6 +206,7 @@ public final class GroupFence {
      */
     public Fence raiseTimeline(int highestSeen) {
         close("an operator has begun its recovery");
+        siblingsClosedReason = "";
         draw(Math.max(highestSeen, fence.timeline()) + 1);
         state = State.RECOVERING;
         changed();

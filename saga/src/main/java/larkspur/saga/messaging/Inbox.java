@@ -20,15 +20,12 @@ import larkspur.saga.v1.Delivery;
 import larkspur.saga.v1.FailedEvent;
 import larkspur.saga.v1.Receipt;
 import larkspur.saga.v1.SagaMessage;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Hands each event to the service exactly once. It remembers one number for each sender, the last batch taken, and writes it
  * in the same entry as the work. An event that fails is set aside in that entry too, so it holds up no other.
  */
 public final class Inbox {
-    private static final Logger LOG = LoggerFactory.getLogger(Inbox.class);
     /** By when each is due. */
     private static final Table<FailedEvent> FAILED = new Table<>('F', FailedEvent.getDefaultInstance());
 
@@ -45,7 +42,6 @@ public final class Inbox {
     private final ServiceStore store;
     private final LeaderRouter router;
     private final Service service;
-    private boolean lossReported;
     private boolean mayHaveFailed = true;
 
     public Inbox(ServiceStore store, LeaderRouter router) {
@@ -56,25 +52,9 @@ public final class Inbox {
 
     /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
     public void receive(int fromNode, Delivery delivery) {
-        if (!store.fence().isWorking()) {
+        // If the predecessor was lost, or died with a leader, moving the mark past it would skip it for good.
+        if (!store.fence().isWorking() || delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
             turnDown(router, fromNode, store.id(), delivery);
-            return;
-        }
-        if (delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
-            // The predecessor was lost, or died with a leader. Moving the mark past it would skip it for good.
-            turnDown(router, fromNode, store.id(), delivery);
-            if (delivery.getPredecessorAcknowledged()) {
-                store.whenConfirmed(() -> {
-                    reportLoss(delivery.getSender());
-                    answer(fromNode, delivery, receiptOf(store.id(), delivery));
-                });
-            }
-            return;
-        }
-        if (!delivery.hasBatch()) {
-            long mark = markOf(delivery.getSenderNumber());
-            store.whenConfirmed(() ->
-                    answer(fromNode, delivery, receiptOf(store.id(), delivery).setMark(mark)));
             return;
         }
         Batch batch = delivery.getBatch();
@@ -82,17 +62,12 @@ public final class Inbox {
                 delivery.getSenderNumber(),
                 batch.getSequence(),
                 batch.getEventsList().stream().map(this::open).toList());
-        store.whenCommitted(
-                () -> answer(fromNode, delivery, receiptOf(store.id(), delivery).setMark(mark)));
-    }
-
-    private void answer(int node, Delivery delivery, Receipt.Builder receipt) {
         StoreId origin = new StoreId(delivery.getSender(), store.id().shard());
-        router.send(
-                node,
+        store.whenCommitted(() -> router.send(
+                fromNode,
                 origin,
                 SagaMessage.newBuilder()
-                        .setReceipt(receipt.setLostEvents(store.header().hasLostEvents())));
+                        .setReceipt(receiptOf(store.id(), delivery).setMark(mark))));
     }
 
     /** Handles a batch, unless it is a repeat, and returns the sender's mark. All before it must have been offered. */
@@ -114,19 +89,6 @@ public final class Inbox {
             handle(event, 0);
             store.header().mark(sender, sequence);
         }
-    }
-
-    /** Only a deposed leader can lack a mark that was acknowledged, unless its store has lost what it committed. */
-    private void reportLoss(String sender) {
-        if (!lossReported) {
-            LOG.error(
-                    "{} lacks events from {} that it had acknowledged. Its replicas have all lost data, as by a restore from a"
-                            + " backup. It takes no more from that sender",
-                    store.id(),
-                    sender);
-        }
-        lossReported = true;
-        store.header().noteInboxBehind();
     }
 
     long markOf(int sender) {
@@ -153,27 +115,18 @@ public final class Inbox {
         }
     }
 
-    /** Handles an event that was set aside, perhaps in an earlier incarnation. */
+    /** Handles an event that was set aside. */
     public void handleAgain(Envelope event, int earlierFailures) {
-        handle(open(event.getIncarnation() == store.header().incarnation() ? event : aged(event)), earlierFailures);
+        handle(open(event), earlierFailures);
     }
 
-    /** The service has acted on the event's age, and is not told of it again. */
     public void defer(Message event) {
         long now = store.elapsedMillis();
         long waited = event.deferredMillis(now);
         retryLater(
-                event.setAsideIn(store.header().incarnation()).toBuilder()
-                        .clearOld()
-                        .setDeferredAt(now - waited)
-                        .build(),
+                event.setAside().toBuilder().setDeferredAt(now - waited).build(),
                 0,
                 Math.clamp(waited / WAITED_PER_DEFERRAL, FIRST_WAIT_MILLIS, FIRST_WAIT_MILLIS << MOST_DOUBLINGS));
-    }
-
-    /** Marks an event that was stored before a cold start. */
-    static Envelope aged(Envelope event) {
-        return event.toBuilder().setReconcile(true).setOld(true).build();
     }
 
     private void setAside(Message event, int earlierFailures, RuntimeException failure) {
@@ -182,9 +135,7 @@ public final class Inbox {
         // Operators replay by subject, so an event without one would stay parked for good.
         if (!(hopeless && !event.subject().key().isEmpty() && park(event, failure))) {
             retryLater(
-                    event.setAsideIn(store.header().incarnation()),
-                    failures,
-                    (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS));
+                    event.setAside(), failures, (long) FIRST_WAIT_MILLIS << Math.min(earlierFailures, MOST_DOUBLINGS));
         }
     }
 

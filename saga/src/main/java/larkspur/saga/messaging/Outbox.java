@@ -115,16 +115,6 @@ public final class Outbox {
         }
     }
 
-    /** See {@link larkspur.rules.Transaction#hasLostEvents}. */
-    public boolean hasLostEvents(String service) {
-        for (Relay relay : relays) {
-            if (relay.hasSubscriberLostEvents() && relay.subscriber().service().equals(service)) {
-                return true;
-            }
-        }
-        return header.hasLostEvents() && store.id().service().equals(service);
-    }
-
     public void upkeep() {
         roster.update(store.id().shard(), header);
         relays.forEach(Relay::upkeep);
@@ -155,9 +145,8 @@ public final class Outbox {
     List<Message> read(long sequence) {
         Batch batch =
                 Objects.requireNonNull(BATCHES.get(store.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
-        boolean old = sequence <= header.reconcileUpTo();
+
         return batch.getEventsList().stream()
-                .map(event -> old ? Inbox.aged(event) : event)
                 .map(event -> new Message(store.slots().of(event.getSubject()), event))
                 .toList();
     }

@@ -15,8 +15,6 @@ import larkspur.saga.v1.Delivery;
 import larkspur.saga.v1.Receipt;
 import larkspur.saga.v1.SagaMessage;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Streams an outbox to one subscriber, in order and within a window of credit. It stores nothing: after any trouble it goes
@@ -27,16 +25,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The link between two leaders can fail while both groups are sound, and neither then has a reason to step down. So after each
  * silence the stream takes the next way: through one of the subscriber's followers, or directly again.
- *
- * <p>An idle stream is probed, so that a store which was restored by itself is noticed before new work comes to depend on it.
  */
 public final class Relay {
-    private static final Logger LOG = LoggerFactory.getLogger(Relay.class);
     /** What may be unacknowledged, and so the most that a crash repeats. */
     private static final int CREDIT_BYTES = 512 << 10;
 
     private static final long PATIENCE_MILLIS = 500;
-    private static final long PROBE_PERIOD_MILLIS = 1000;
     private static final int READS_AT_A_TIME = 256;
 
     private record Sent(long sequence, int bytes) {}
@@ -54,10 +48,6 @@ public final class Relay {
 
     private final int subscriberNumber;
 
-    private long probeDueMillis;
-    private boolean probeUnanswered;
-    private boolean subscriberLostEvents;
-
     private @Nullable Leadership target;
     /** The node that deliveries are sent to: the target, or a follower that passes them on. */
     private int firstHop;
@@ -67,7 +57,6 @@ public final class Relay {
     private int creditBytes = CREDIT_BYTES;
 
     private boolean turnedDown;
-    private boolean broken;
 
     Relay(ServiceStore store, Outbox outbox, LeaderRouter router, Service subscriber, @Nullable Inbox neighbour) {
         this.store = store;
@@ -80,9 +69,6 @@ public final class Relay {
         this.cursor = Math.max(outbox.trimmed(), taken);
         this.subscriberNumber = subscriber.number();
         subscriber.reactsTo().forEach(types::set);
-        if (store.header().isStopped(subscriber.name())) {
-            stopForGood();
-        }
     }
 
     /** The subscriber needs no batch up to this one. */
@@ -103,26 +89,13 @@ public final class Relay {
         return subscriber;
     }
 
-    boolean hasSubscriberLostEvents() {
-        return subscriberLostEvents;
-    }
-
     void acknowledge(Receipt receipt) {
-        if (receipt.hasMark() || receipt.getLostEvents()) {
-            probeUnanswered = false;
-            subscriberLostEvents = receipt.getLostEvents();
-        }
-        if (broken) {
-            return;
-        }
         if (!receipt.hasMark()) {
             turnedDown = !unacknowledged.isEmpty();
             return;
         }
         if (receipt.getMark() > outbox.last()) {
-            // Stored, because once new batches have passed the mark no later leader could tell.
-            store.header().stop(subscriber.service());
-            stopForGood();
+            // Only a deposed leader hears of a batch that it has not made.
             return;
         }
         // Even the receipt of a repeat shows that the link is working through what was sent.
@@ -153,21 +126,6 @@ public final class Relay {
             turnedDown = false;
         }
         catchUp();
-        if (neighbour == null && !broken && unacknowledged.isEmpty() && store.elapsedMillis() >= probeDueMillis) {
-            probe();
-        }
-    }
-
-    private void probe() {
-        if (probeUnanswered) {
-            router.doubt(subscriber);
-        }
-        probeUnanswered = true;
-        probeDueMillis = store.elapsedMillis() + PROBE_PERIOD_MILLIS;
-        router.send(
-                router.leadership(subscriber).node(),
-                subscriber,
-                SagaMessage.newBuilder().setDelivery(nextDelivery()));
     }
 
     /** A mark that the subscriber has committed. Any is a true predecessor of a batch with nothing owed before it. */
@@ -182,18 +140,7 @@ public final class Relay {
                         unacknowledged.isEmpty()
                                 ? mark()
                                 : unacknowledged.getLast().sequence())
-                .setPredecessorAcknowledged(unacknowledged.isEmpty())
                 .setSenderNumber(store.number());
-    }
-
-    /** A deposed leader can hear of a batch that it has not made, but it commits nothing. Any other's store has lost data. */
-    private void stopForGood() {
-        broken = true;
-        store.whenConfirmed(() -> LOG.error(
-                "{} has taken events that {} has not sent. The sender's replicas have all lost data, as by a restore from"
-                        + " a backup. It keeps its new events, which would be dropped as repeats",
-                subscriber,
-                store.id()));
     }
 
     private boolean hasGoneAstray() {
@@ -222,7 +169,6 @@ public final class Relay {
                 ? cursor < outbox.last()
                 : cursor < outbox.committed()
                         && !turnedDown
-                        && !broken
                         && store.fence().isWorking()
                         && unacknowledgedBytes < creditBytes;
     }

@@ -2,9 +2,9 @@ package larkspur.saga.transactions;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import larkspur.platform.Loop;
 import larkspur.replication.Store;
 import larkspur.rules.Bytes;
@@ -33,12 +33,10 @@ public final class Header {
     private final Runnable requestSeal;
     private final long startNanos;
     private final long startMillis;
-    private final int incarnation;
-    private final long reconcileUpTo;
     private final long[] marks = new long[TableByte.MOST_SERVICES];
     private final long[] acknowledged = new long[TableByte.MOST_SERVICES];
-    private final List<String> stopped;
-    private boolean inboxBehind;
+    private final boolean lostEvents;
+    private OptionalLong lastBeforeColdStart;
     private long savedMillis;
     private long lastBatch;
     private long trimmed;
@@ -62,15 +60,16 @@ public final class Header {
         this.savedMillis = startMillis;
         this.lastBatch = row.getOutbox().getLast();
         this.trimmed = row.getOutbox().getTrimmed();
-        this.stopped = new ArrayList<>(row.getOutbox().getStoppedList());
+
         this.lastTask = row.getLastTask();
         this.services = row.getServices();
         this.upgradedNodes = row.getUpgradedNodesList();
-        // A store that has never counted its incarnations may have had cold starts that nobody noticed.
-        boolean reborn = coldStart || row.getIncarnation() == 0;
-        this.incarnation = row.getIncarnation() + (reborn ? 1 : 0);
-        this.reconcileUpTo = reborn ? lastBatch : row.getOutbox().getReconcileUpTo();
-        this.inboxBehind = row.getInboxBehind();
+        this.lostEvents = row.getLostEvents() || row.getOutbox().getStoppedCount() > 0;
+        if (row.getOutbox().hasLastBeforeColdStart()) {
+            this.lastBeforeColdStart = OptionalLong.of(row.getOutbox().getLastBeforeColdStart());
+        } else {
+            this.lastBeforeColdStart = coldStart && stored != null ? OptionalLong.of(lastBatch) : OptionalLong.empty();
+        }
         List<Long> heard = row.getOutbox().getAcknowledgedList();
         Arrays.setAll(acknowledged, subscriber -> subscriber < heard.size() ? heard.get(subscriber) : 0);
         Arrays.setAll(marks, sender -> sender < row.getInboxMarksCount() ? row.getInboxMarks(sender) : 0);
@@ -84,15 +83,6 @@ public final class Header {
 
     public long elapsedMillis() {
         return startMillis + (loop.nanoTime() - startNanos) / 1_000_000;
-    }
-
-    public int incarnation() {
-        return incarnation;
-    }
-
-    /** The last batch of the earlier incarnations. */
-    public long reconcileUpTo() {
-        return reconcileUpTo;
     }
 
     /** The outbox holds the batches after {@link #trimmed}, up to this one. */
@@ -114,26 +104,24 @@ public final class Header {
         trimmed = batch;
     }
 
-    /** Whether the subscriber has taken batches that this store has since lost. */
-    public boolean isStopped(String subscriber) {
-        return stopped.contains(subscriber);
-    }
-
-    public void stop(String subscriber) {
-        change();
-        stopped.add(subscriber);
-    }
-
-    /** Whether this store has gone back in time by itself, as when only its replicas are restored from a backup. */
+    /** Whether an earlier release found that this store had been restored without the rest of its shard. */
     public boolean hasLostEvents() {
-        return inboxBehind || !stopped.isEmpty();
+        return lostEvents;
     }
 
-    public void noteInboxBehind() {
-        if (!inboxBehind) {
-            change();
-            inboxBehind = true;
-        }
+    /** Whether the store has had a cold start, and has not been compared with its shard's other groups since. */
+    public boolean isUnchecked() {
+        return lastBeforeColdStart.isPresent();
+    }
+
+    public void noteChecked() {
+        change();
+        lastBeforeColdStart = OptionalLong.empty();
+    }
+
+    /** The last batch that another group can have had. An unchecked store sends none, though it may make more. */
+    public long lastBatchHandedOut() {
+        return lastBeforeColdStart.orElse(lastBatch);
     }
 
     /** A mark that the subscriber has committed. */
@@ -194,16 +182,12 @@ public final class Header {
         StoreHeader.Builder row = StoreHeader.newBuilder()
                 .setFormat(FORMAT)
                 .setElapsedMillis(savedMillis)
-                .setOutbox(OutboxBounds.newBuilder()
-                        .setTrimmed(trimmed)
-                        .setLast(lastBatch)
-                        .addAllStopped(stopped)
-                        .setReconcileUpTo(reconcileUpTo))
+                .setOutbox(OutboxBounds.newBuilder().setTrimmed(trimmed).setLast(lastBatch))
                 .setLastTask(lastTask)
                 .setServices(services)
                 .addAllUpgradedNodes(upgradedNodes)
-                .setInboxBehind(inboxBehind)
-                .setIncarnation(incarnation);
+                .setLostEvents(lostEvents);
+        lastBeforeColdStart.ifPresent(row.getOutboxBuilder()::setLastBeforeColdStart);
         for (long mark : marks) {
             row.addInboxMarks(mark);
         }

@@ -210,23 +210,13 @@ public final class OpenTransaction implements Transaction {
     }
 
     @Override
-    public void lookUp(Subject subject, long token) {
-        afterWrites = with(afterWrites, () -> store.outputs().lookUp((Slot) subject, token));
-    }
-
-    @Override
-    public void lookUpAt(int provider, Subject subject, long token) {
-        afterWrites = with(afterWrites, () -> store.outputs().lookUpAt(provider, (Slot) subject, token));
-    }
-
-    @Override
     public void awaitChange(Subject subject) {
         awaited = with(awaited, new Watchers.Interest(new Watchers.Row(Watchers.STATES, subject.key()), _ -> true));
     }
 
     @Override
-    public int incarnation() {
-        return store.header().incarnation();
+    public int starts() {
+        return store.fence().fence().starts();
     }
 
     @Override
@@ -256,7 +246,7 @@ public final class OpenTransaction implements Transaction {
 
     @Override
     public void park(Message event) {
-        ParkedMessages.add(this, event.setAsideIn(incarnation()));
+        ParkedMessages.add(this, event.setAside());
     }
 
     @Override
@@ -272,11 +262,6 @@ public final class OpenTransaction implements Transaction {
             wallMillis = store.world().wallClock().millis();
         }
         return wallMillis;
-    }
-
-    @Override
-    public boolean hasLostEvents(String service) {
-        return store.outputs().hasLostEvents(service);
     }
 
     @Override

@@ -32,16 +32,10 @@ public final class ServiceStore {
 
         void defer(Message event);
 
-        boolean hasLostEvents(String service);
-
         /** Throws if the service can't make such a call. */
         void check(Call call);
 
         void call(Slot subject, Call call);
-
-        void lookUp(Slot subject, long token);
-
-        void lookUpAt(int provider, Slot subject, long token);
     }
 
     private final Surroundings world;

@@ -81,8 +81,7 @@ final class OpenStep {
     }
 
     Call newCall(Operation operation, CallRequest request, CallKey key) {
-        return new Call(
-                operation, request, key, replay, Call.Doubt.NONE, tx.incarnation(), deadlineOf(operation, request));
+        return new Call(operation, request, key, replay, false, deadlineOf(operation, request));
     }
 
     Call asking(Call call, CallRequest request) {
@@ -108,11 +107,11 @@ final class OpenStep {
     }
 
     void submit(Call call) {
-        tx.call(subject, call.asOf(tx.incarnation()));
+        tx.call(subject, call);
     }
 
     void publish(int inReplay, OrderEvent event) {
-        tx.publish(new Message(subject, inReplay, false, event));
+        tx.publish(new Message(subject, inReplay, event));
     }
 
     void count(Call ended) {

@@ -69,7 +69,8 @@ record Replaying(OpenStep step) {
         } else {
             long nextAttemptAt = step.tx.wallMillis() + waitMillis(failing, budget);
             step.publish(
-                    step.existing().parkedCall().replay(), new StepDelayed(step.rules.step(), failing, nextAttemptAt));
+                    step.existing().parkedCall().replay(),
+                    new StepDelayed(step.rules.step(), failing, nextAttemptAt, false));
         }
         return failing;
     }

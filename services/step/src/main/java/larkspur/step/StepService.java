@@ -23,7 +23,6 @@ import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.StepDelayed;
 import larkspur.events.OrderEvent.StepParked;
-import larkspur.events.OrderRef;
 import larkspur.events.OrderWork;
 import larkspur.events.Reactions;
 import larkspur.events.Steps;
@@ -172,29 +171,22 @@ public final class StepService implements Caller {
     }
 
     @Override
-    public Optional<Call> reconcile(Transaction tx, Subject subject, Call call, List<Verdict> verdicts) {
-        String key = call.key().text(new OrderRef(subject.key()).id(), call.operation());
-        Optional<Verdict> own =
-                verdicts.stream().filter(each -> each.getKey().equals(key)).findFirst();
-        own.ifPresent(verdict -> onVerdict(tx, subject, call, verdict));
-        return own.isPresent() ? Optional.empty() : Optional.of(call.withNextKey());
+    public void onAbandoned(Transaction tx, Subject subject, Call call, String error, boolean elsewhere) {
+        Reason reason = elsewhere ? Steps.unavailableElsewhere(rules.step()) : Steps.unavailable(rules.step());
+        stepOf(tx, subject, call).park(call, reason, error);
     }
 
     @Override
-    public void onAbandoned(Transaction tx, Subject subject, Call call, String error) {
-        stepOf(tx, subject, call).park(call, Steps.unavailable(rules.step()), error);
-    }
-
-    @Override
-    public void onAbandonedElsewhere(Transaction tx, Subject subject, Call call, String error) {
-        stepOf(tx, subject, call).park(call, Steps.unavailableElsewhere(rules.step()), error);
-    }
-
-    @Override
-    public void onDelayed(Transaction tx, Subject subject, Call call, Duration failingFor, Duration nextAttemptIn) {
+    public void onDelayed(
+            Transaction tx,
+            Subject subject,
+            Call call,
+            Duration failingFor,
+            Duration nextAttemptIn,
+            boolean elsewhere) {
         new OrderWork(tx, subject, call.replay())
                 .publish(new StepDelayed(
-                        rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis()));
+                        rules.step(), failingFor.toMillis(), tx.wallMillis() + nextAttemptIn.toMillis(), elsewhere));
     }
 
     @Override
@@ -234,7 +226,7 @@ public final class StepService implements Caller {
 
     @Override
     public void onOutage(Transaction tx, OutageClock clock) {
-        tx.publish(new Message(tx.subject(ByteString.EMPTY), 0, false, new OutageTicked(rules.step(), clock)));
+        tx.publish(new Message(tx.subject(ByteString.EMPTY), 0, new OutageTicked(rules.step(), clock)));
     }
 
     private void parkForOperator(Transaction tx, Subject subject, Call call, String error) {

@@ -62,8 +62,8 @@ public final class FeedOutbox {
     public static FeedPage.Builder read(Transaction tx, ReadFeed request) {
         FeedBounds before = bounds(tx);
         FeedBounds.Builder bounds = before.toBuilder();
-        FeedPage.Builder page = FeedPage.newBuilder().setIncarnation(tx.incarnation());
-        if (request.getIncarnation() == tx.incarnation()) {
+        FeedPage.Builder page = FeedPage.newBuilder().setStarts(tx.starts());
+        if (request.getStarts() == tx.starts()) {
             takeReport(tx, bounds, request);
         }
         page.setLast(bounds.getGone()).setAnyAside(bounds.getAside() > 0);

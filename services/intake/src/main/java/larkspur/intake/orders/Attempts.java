@@ -98,7 +98,9 @@ final class Attempts {
 
     /** The order's own call has failed. */
     static void delay(Transaction tx, OrderState order, StepDelayed delay) {
-        order.reason = Steps.unavailable(countedStep(order));
+        order.reason = delay.elsewhere()
+                ? Steps.unavailableElsewhere(countedStep(order))
+                : Steps.unavailable(countedStep(order));
         order.countedAt = tx.wallMillis();
         order.failingMillis = Math.max(order.failingMillis, delay.failingMillis());
         order.nextAttemptAt = delay.nextAttemptAt();

@@ -38,7 +38,7 @@ final class Bookings {
             awaitTime(order, news);
         } else if (Replays.mayRenew(order) && Holds.needsRenewal(expiresAt, order.providerMillis())) {
             order.change(state -> Progress.reach(order, state, Step.SHIPPING));
-            Replays.renew(order, List.of(), List.of(news.setAsideIn(order.tx().incarnation())));
+            Replays.renew(order, List.of(), List.of(news.setAside()));
         } else if (!Holds.hasExpired(expiresAt, order.providerMillis())) {
             confirm(order, booked);
         } else {

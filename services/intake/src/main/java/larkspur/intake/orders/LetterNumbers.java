@@ -32,9 +32,9 @@ public final class LetterNumbers {
     static long next(Transaction tx) {
         LetterCounts.Builder counts = Tables.LETTER_COUNTS.get(tx).toBuilder();
         long number = counts.getLastNumber() + 1;
-        if (tx.incarnation() > Math.max(1, counts.getIncarnation())) {
+        if (tx.starts() != Math.max(1, counts.getStarts())) {
             number += tx.random().nextLong(SHORTEST_JUMP, LONGEST_JUMP);
-            counts.setIncarnation(tx.incarnation())
+            counts.setStarts(tx.starts())
                     .addGapsBuilder()
                     .setAfter(counts.getLastNumber())
                     .setBefore(number);

@@ -7,12 +7,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
 import larkspur.events.OrderEvent.OrderPlaced;
 import larkspur.events.OrderRef;
-import larkspur.events.Steps;
 import larkspur.events.v1.Basket;
-import larkspur.events.v1.Step;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
@@ -36,11 +33,6 @@ import larkspur.rules.Transaction;
 public final class Storefront {
     /** More than an order's fields, name, tracking number and longest history take together. */
     private static final int MOST_BYTES_BESIDE_BASKET = 2048;
-
-    /** Those that an order needs. */
-    private static final List<String> SERVICES = Stream.of(Step.PAYMENT, Step.STOCK, Step.SHIPPING, Step.DONE)
-            .map(Steps::service)
-            .toList();
 
     private final Backlogs backlogs;
     private final IntPredicate shortOfDisk;
@@ -73,9 +65,7 @@ public final class Storefront {
         if (datedKeys.mayBeForgotten(tx, request.getIdempotencyKey())) {
             return refuse(Refusal.KEY_EXPIRED);
         }
-        if (isRestoredAlone(tx)) {
-            return refuse(Refusal.RESTORED_ALONE);
-        }
+
         boolean storageFull = shortOfDisk.test(tx.shard());
         if (storageFull || backlogs.isFull(tx)) {
             RefusalFence.raise(tx, key);
@@ -112,17 +102,7 @@ public final class Storefront {
     /** Adds whether {@link #place} would refuse a new order now. */
     public Backlog.Builder withRefusals(Transaction tx, Backlog.Builder backlog) {
         return backlog.setShardsStorageFull(shortOfDisk.test(tx.shard()) ? 1 : 0)
-                .setShardsBacklogFull(backlogs.isFull(tx) ? 1 : 0)
-                .setShardsRestoredAlone(isRestoredAlone(tx) ? 1 : 0);
-    }
-
-    private static boolean isRestoredAlone(Transaction tx) {
-        for (String service : SERVICES) {
-            if (tx.hasLostEvents(service)) {
-                return true;
-            }
-        }
-        return false;
+                .setShardsBacklogFull(backlogs.isFull(tx) ? 1 : 0);
     }
 
     /** An order whose basket a restore has lost is returned whatever the content, since a refusal would invite a new key. */

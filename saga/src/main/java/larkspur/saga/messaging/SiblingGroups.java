@@ -1,0 +1,143 @@
+package larkspur.saga.messaging;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import larkspur.saga.fence.GroupFence;
+import larkspur.saga.routing.LeaderRouter;
+import larkspur.saga.transactions.Header;
+import larkspur.saga.transactions.ServiceStore;
+import larkspur.saga.transactions.StoreId;
+import larkspur.saga.transactions.TableByte;
+import larkspur.saga.v1.GroupStatement;
+import larkspur.saga.v1.SagaMessage;
+
+/**
+ * Ties together the Raft groups of a shard whose services have groups of their own.
+ *
+ * <p>Each group's fence vouches only for that group. So after a cold start a group sends no call or event until all the others have
+ * installed their fences, and have shown that it has forgotten no batch which they have taken or handed over. If it has, it closes.
+ * A shard is closed while any of its groups is.
+ *
+ * <p>A leader asks the others when its term begins, and for as long as it waits for one. Otherwise they are silent.
+ */
+public final class SiblingGroups {
+    private static final Duration PERIOD = Duration.ofMillis(100);
+
+    /** A shard may stay closed, or a provider down, for hours. */
+    private static final Duration LONGEST_PERIOD = Duration.ofSeconds(1);
+
+    private final List<ServiceStore> stores;
+    private final ServiceStore first;
+    private final GroupFence fence;
+    private final LeaderRouter router;
+
+    /** The first store of each of the other groups. */
+    private final List<StoreId> siblings;
+
+    /** The latest from each, by the service of that store. */
+    private final Map<String, GroupStatement> heard = new HashMap<>();
+
+    private Duration period = PERIOD;
+
+    public SiblingGroups(List<ServiceStore> stores, List<StoreId> siblings, LeaderRouter router) {
+        this.stores = stores;
+        this.first = stores.getFirst();
+        this.fence = first.fence();
+        this.siblings = siblings;
+        this.router = router;
+        judge();
+        if (!siblings.isEmpty()) {
+            repeat();
+        }
+    }
+
+    public void hear(GroupStatement statement) {
+        heard.put(statement.getSender(), statement);
+        judge();
+        if (statement.getWantsAnswer()) {
+            tell(new StoreId(statement.getSender(), first.id().shard()), false);
+        }
+    }
+
+    private boolean hasForgotten(ServiceStore own) {
+        Header header = own.header();
+        return header.hasLostEvents()
+                || heard.values().stream()
+                        .flatMap(statement -> statement.getStoresList().stream())
+                        .anyMatch(other -> other.getInboxMarks(own.number()) > header.lastBatchHandedOut()
+                                || other.getAcknowledged(own.number()) > header.markOf(other.getNumber()));
+    }
+
+    private void closeFor(ServiceStore store) {
+        fence.close(store.id().service()
+                + " has forgotten events that it exchanged with the shard's other services. Its folders"
+                + " are older than theirs, so every node must be restored from one backup");
+    }
+
+    private void judge() {
+        List<ServiceStore> forgetful =
+                stores.stream().filter(this::hasForgotten).toList();
+        forgetful.forEach(this::closeFor);
+        boolean unchecked = isUnchecked();
+        if (unchecked && forgetful.isEmpty() && siblings.stream().noneMatch(this::isAwaited)) {
+            stores.forEach(store -> store.header().noteChecked());
+            unchecked = false;
+        }
+        // A statement of an earlier timeline is from before the recovery that has opened this group.
+        String closedReason = heard.values().stream()
+                .filter(other -> !other.getRecovering()
+                        && other.getTimeline() >= fence.fence().timeline())
+                .map(GroupStatement::getClosedReason)
+                .filter(reason -> !reason.isEmpty())
+                .min(String::compareTo)
+                .orElse("");
+        boolean anyClosed = heard.values().stream()
+                .anyMatch(other -> !other.getClosedReason().isEmpty());
+        fence.followSiblings(closedReason, unchecked || anyClosed);
+    }
+
+    private boolean isUnchecked() {
+        return stores.stream().anyMatch(store -> store.header().isUnchecked());
+    }
+
+    private boolean isAwaited(StoreId sibling) {
+        GroupStatement statement = heard.get(sibling.service());
+        return statement == null || !statement.getClosedReason().isEmpty() || (isUnchecked() && !statement.getFenced());
+    }
+
+    private void repeat() {
+        if (!first.isCurrent()) {
+            return;
+        }
+        judge();
+        List<StoreId> told = siblings.stream()
+                .filter(sibling ->
+                        isAwaited(sibling) || !fence.ownClosedReason().isEmpty())
+                .toList();
+        told.forEach(sibling -> tell(sibling, true));
+        period = told.isEmpty() ? PERIOD : period.plus(PERIOD.dividedBy(4));
+        first.world().loop().schedule(period.compareTo(LONGEST_PERIOD) < 0 ? period : LONGEST_PERIOD, this::repeat);
+    }
+
+    /** It goes to all the sibling's replicas, which pass it on, since the link between two leaders can fail by itself. */
+    private void tell(StoreId sibling, boolean wantsAnswer) {
+        GroupStatement.Builder statement = GroupStatement.newBuilder()
+                .setSender(first.id().service())
+                .setTimeline(fence.fence().timeline())
+                .setClosedReason(fence.ownClosedReason())
+                .setRecovering(fence.state() == GroupFence.State.RECOVERING)
+                .setFenced(fence.holdsAll())
+                .setWantsAnswer(wantsAnswer);
+        for (ServiceStore store : stores) {
+            GroupStatement.Store.Builder part = statement.addStoresBuilder().setNumber(store.number());
+            for (int other = 0; other < TableByte.MOST_SERVICES; other++) {
+                part.addInboxMarks(store.header().markOf(other))
+                        .addAcknowledged(store.header().acknowledgedBy(other));
+            }
+        }
+        first.whenConfirmed(
+                () -> router.sendToReplicas(sibling, SagaMessage.newBuilder().setStatement(statement)));
+    }
+}
