@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: models/check.sh [start-gate | cold-start | membership | twins] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: models/check.sh [start-gate | cold-start | membership | twins | fence] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -73,10 +73,29 @@ twins() {
   check 0 "$@"
 }
 
+fence() {
+  model=fence
+  for rule in NO_REFUSAL NO_MARK NO_EXPECTED_FENCE NO_TERM NO_NUMBER NO_RANDOM BOUND_MOVES ACT_BEFORE_STORE CHECK_APART \
+    ONE_FENCE_FOR_BOOKING ONE_FENCE_FOR_CAPTURE ONE_FENCE_FOR_NOTES NO_NOTE NO_LIST LIST_BEFORE_FENCE LISTED_ONLY NO_CLOSING NO_DIGEST; do
+    check 1 "$@" "-D$rule" -DFAULTS=1
+  done
+  for rule in INSTALL_THEN_JUDGE FORGET_FENCES_IN_DOUBT REUSE_FENCE EMPTY_ENTRY_COUNTS TRUST_EMPTY_ADAPTER; do
+    check 1 "$@" "-D$rule" -DFAULTS=2 -DTWINS=0 -DFAILOVERS=0
+  done
+  # These fail too. They are the limits that docs/runbook.md states.
+  for promise in FRESH_READS TRUE_CLUSTER_OPEN NO_BOOKING_BY_TWIN MEMORY_SNAPSHOTS SILENT_ADAPTER_RESTORE; do
+    check 1 "$@" "-DWANT_$promise" -DFAULTS=1
+  done
+  check 0 "$@" -DFAULTS=1
+  check 0 "$@" -DFAULTS=2 -DTWINS=0
+  check 0 "$@" -DFAULTS=2 -DFAILOVERS=0 -DRECOVERIES=1
+}
+
 case "${1:-}" in
   start-gate) shift; start_gate "$@" ;;
   cold-start) shift; cold_start "$@" ;;
   membership) shift; membership "$@" ;;
   twins) shift; twins "$@" ;;
-  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@" ;;
+  fence) shift; fence "$@" ;;
+  *) start_gate "$@"; cold_start "$@"; membership "$@"; twins "$@"; fence "$@" ;;
 esac
