@@ -31,9 +31,6 @@ start_gate() {
   check 1 "$@" -DNO_TICKETS
   check 1 "$@" -DNO_ASKING_AGAIN
   check 1 "$@" -DONE_PEER -DONLY_KEPT
-  check 1 "$@" -DMARK -DNO_MARK_AT_COMMIT -DONLY_KEPT
-  check 1 "$@" -DMARK -DNO_MARK_OF_LAST_TERM -DONLY_KEPT
-  check 0 "$@" -DMARK
   check 0 "$@"
 }
 

@@ -16,9 +16,6 @@
  * -DLAST_WORD adds a rule that StartGate.java does not have. A node that is past its floor and stops in good order leaves its term and
  * position with one peer, which keeps them in memory for the next life that asks. They stand in for the other peer's answer.
  * With -DLAST_WORD_TO_BOTH it leaves them with both.
- *
- * -DMARK adds the rule in CommitMark.java: a start may drop entries that the node made as leader and did not commit. A commit is
- * the moment at which its mark is synced, so a torn mark is a crash before it. An old disk has any mark that its node ever had.
  */
 #ifndef TERMS
 #define TERMS 2
@@ -68,17 +65,6 @@ bool restarted[N];
 #define agrees(x) (role[x] == LEADER && !restarted[x] && term[x] == term[_pid] && logs[x] == logs[_pid])
 #endif
 
-#ifdef MARK
-/* The term in which the node last led, and the length that it had committed or inherited. */
-byte markTerm[N], markLength[N], leaderOf[TERMS + 1];
-#define hasCommitted(x) (prefix(logs[x], size(committed)) == committed)
-#ifdef NO_MARK_OF_LAST_TERM
-#define mayDrop(x) (markTerm[x] > 0 && size(logs[x]) > markLength[x])
-#else
-#define mayDrop(x) (size(logs[x]) > markLength[x] && at(logs[x], size(logs[x])) == markTerm[x])
-#endif
-#endif
-
 #ifdef LAST_WORD
 /* What node i has left with its peer k, at 2 * i + k - 1. */
 bool hasWord[2 * N];
@@ -116,18 +102,12 @@ inline becomeLeader(x) {
 #endif
   hadLeader[term[x]] = true;
   leaderLog[term[x]] = logs[x];
-#ifdef MARK
-  markTerm[x] = term[x]; markLength[x] = size(logs[x]); leaderOf[term[x]] = x;
-#endif
   for (n : 1 .. LEN) {
     assert(n > size(committed) || committedIn[n] >= term[x] || at(logs[x], n) == at(committed, n)) /* KEPT */
   }
 }
 
 inline commit(x, length) {
-#if defined(MARK) && !defined(NO_MARK_AT_COMMIT)
-  markLength[x] = max(markLength[x], length);
-#endif
   for (n : 1 .. length) {
     if
     :: n <= size(committed) -> assert(at(logs[x], n) == at(committed, n)) /* KEPT */
@@ -183,11 +163,6 @@ inline send(messageKind, peer, messageBody) {
 
 inline restart() {
   restarts++;
-#ifdef MARK
-  do :: mayDrop(_pid) -> logs[_pid] = prefix(logs[_pid], size(logs[_pid]) - 1) :: break od;
-  markTerm[_pid] = 0; markLength[_pid] = 0;
-  assert(hasCommitted(0) || hasCommitted(1) || hasCommitted(2)); /* KEPT, with no need of a later term to show it */
-#endif
 #ifdef LAST_WORD
   dropWord(2 * other(_pid, 1) + 1); dropWord(2 * other(_pid, 2));
 #endif
@@ -270,9 +245,6 @@ active [N] proctype node() {
        do :: term[_pid] > 0 -> term[_pid]-- :: break od;
        select (k : 0 .. LEN);
        logs[_pid] = prefix(leaderLog[term[_pid]], k); votedFor[_pid] = NOBODY; lostDisk = _pid; k = 0;
-#ifdef MARK
-       markTerm[_pid] = (hadLeader[term[_pid]] && leaderOf[term[_pid]] == _pid -> term[_pid] : 0); markLength[_pid] = 0;
-#endif
        restart() }
 
   :: atomic { !open[_pid] && !(answered[_pid] & 1) -> ask(1) }

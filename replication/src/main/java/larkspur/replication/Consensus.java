@@ -63,7 +63,6 @@ final class Consensus {
     private final Group group;
     private final String store;
     private final GroupLog log;
-    private final CommitMark mark;
     private final Pulse pulse;
     private final BiConsumer<Integer, Raft.Builder> send;
     private final RaftExecutor executor;
@@ -79,7 +78,6 @@ final class Consensus {
     Consensus(
             Group group,
             GroupLog log,
-            CommitMark mark,
             long committed,
             Pulse pulse,
             RandomGenerator random,
@@ -88,7 +86,7 @@ final class Consensus {
         this.store = group.name();
         this.members = group.members();
         this.log = log;
-        this.mark = mark;
+
         this.pulse = pulse;
         this.send = send;
         this.executor = new RaftExecutor(pulse, random);
@@ -385,9 +383,7 @@ final class Consensus {
                 || state.term() != log.term()) {
             throw new IllegalStateException("MicroRaft has failed in " + store + ". See the errors logged before this");
         }
-        if (leads()) {
-            mark.advanceTo(commitIndex());
-        }
+
         for (Outgoing next : outgoing) {
             int to = Member.nodeOf(next.to);
             switch (next.message) {

@@ -32,7 +32,6 @@ final class GroupCommit {
     private final Ticker.Job applying;
     private final List<Held> held = new ArrayList<>();
     private final Set<Replica> touched = new LinkedHashSet<>();
-    private final Set<Replica> awaitingSync = new LinkedHashSet<>();
     private List<Replica> sealed = List.of();
     private Supplier<ByteString> stamp = ByteString::empty;
 
@@ -63,13 +62,6 @@ final class GroupCommit {
     void include(Replica replica) {
         touched.add(replica);
         sealing.request();
-    }
-
-    /** Syncs without waiting for a tick, and then has the replica apply. */
-    void advanceAfterSync(Replica replica) {
-        awaitingSync.add(replica);
-        committing.request();
-        committing.hurry();
     }
 
     /** Lets the held messages, such as an acknowledgement, leave without waiting for a tick. No other socket is flushed. */
@@ -106,11 +98,6 @@ final class GroupCommit {
             network.hurry(next.node);
         }
         held.clear();
-        if (!awaitingSync.isEmpty()) {
-            List<Replica> synced = List.copyOf(awaitingSync);
-            awaitingSync.clear();
-            synced.forEach(Replica::advance);
-        }
     }
 
     private void apply() {

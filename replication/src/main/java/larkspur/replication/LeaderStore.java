@@ -187,7 +187,7 @@ final class LeaderStore implements Store {
 
     /**
      * While too much is in flight, or a log has no room, writes go on gathering in the open entry. So they do until a change of members
-     * has committed: a learner that alone has heard of its promotion would bring them back after a restore, though the voters went on without.
+     * has committed, so that the voters who count for a write are never in doubt.
      */
     private boolean canSeal() {
         return wantsSeal

@@ -43,7 +43,6 @@ final class Replica {
     private final SnapshotFetcher fetcher;
     private final StoreFolder folder;
     private final GroupLog log;
-    private final CommitMark mark;
     private StartGate gate;
     private Rows rows;
     private Checkpointer checkpointer;
@@ -75,11 +74,9 @@ final class Replica {
         this.onLeading = onLeading;
         this.folder = new StoreFolder(host.machine.disk(), host.machine.engine(), group.name());
         this.log = host.log.group(group.name());
-        this.mark = new CommitMark(host.log, group.name());
+
         this.gate = newGate();
-        Rows recovered = folder.recover(group.hasPeers());
-        mark.dropUncommitted(recovered.checkpoint());
-        adopt(recovered);
+        adopt(folder.recover(group.hasPeers()));
         if (folder.isMarkedDamaged()) {
             inspectRows();
         }
@@ -168,7 +165,7 @@ final class Replica {
         if (installing || !gate.isOpen()) {
             return;
         }
-        consensus = new Consensus(group, log, mark, commitIndex(), host.pulse, host.machine.random(), this::sendRaft);
+        consensus = new Consensus(group, log, commitIndex(), host.pulse, host.machine.random(), this::sendRaft);
         consensus.start();
         host.commit.include(this);
     }
@@ -387,10 +384,7 @@ final class Replica {
     }
 
     private void apply() {
-        if (!mark.isSynced()) {
-            host.commit.advanceAfterSync(this);
-            return;
-        }
+
         // A lone replica's entries are committed before they are synced.
         long target = Math.min(commitIndex(), log.syncedIndex());
         group.roster().committedUpTo(target);

@@ -13,6 +13,7 @@ import larkspur.rules.Message;
 import larkspur.rules.Table;
 import larkspur.rules.Transaction;
 import larkspur.rules.v1.Envelope;
+import larkspur.saga.transactions.OpenTransaction;
 
 /**
  * Two toy services that are not idempotent at all, so that any event which the runtime loses, repeats or reorders shows.
@@ -89,6 +90,14 @@ final class Counters implements Answerer<StringValue, UInt64Value> {
                 publish(
                         tx,
                         Envelope.newBuilder().setType(1).setPayload(Bytes.of(1)).build());
+            case "drop 1", "drop 40" -> {
+                for (int row = 0; row < Integer.parseInt(request.getValue().substring(5)); row++) {
+                    add(tx, "row " + row, 1);
+                }
+                ((OpenTransaction) tx).drop();
+                add(tx, "row 0", 1);
+                add(tx, "kept", 1);
+            }
             case "noise" -> publish(tx, Envelope.newBuilder().setType(2).build());
             case "replay" -> tx.takeParked(SUBJECT).forEach(tx::redeliver);
             case "emitted" -> {

@@ -20,8 +20,7 @@ import java.util.stream.IntStream;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.rules.UnreadableException;
-import larkspur.saga.messaging.Inbox;
-import larkspur.saga.messaging.Relay;
+import larkspur.saga.fence.GroupFence;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
 import larkspur.saga.transactions.StoreId;
@@ -336,38 +335,84 @@ class SagaTest {
         assertThat(answers).containsExactly(UInt64Value.of(1), Requests.Failure.OVERLOADED, UInt64Value.of(0));
     }
 
-    @Test
-    void aSenderWhoseReplicasWereAllRestoredKeepsItsNewEventsAndSaysWhy() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aServiceWhoseReplicasWereRestoredAloneClosesItsShardAndSaysWhy(boolean sender) {
         start(1);
-
-        List<String> errors = errorsOf(Relay.class, () -> {
-            emitThenRestore(SOURCE_NODES);
+        List<Long> handled = new ArrayList<>();
+        sink.bug = handled::add;
+        List<String> errors = errorsOf(GroupFence.class, () -> {
+            emitThenRestore(sender ? SOURCE_NODES : SINK_NODES);
             emitFor(100);
         });
+        assertThat(errors)
+                .singleElement()
+                .asString()
+                .contains((sender ? "source" : "sink") + " has forgotten events", "every node must be restored");
+        assertThatBothServicesAreUnavailable();
 
-        assertThat(errors).singleElement().asString().contains("has taken events that", "restore from a backup");
-        assertThat(ask(sink, "taken")).isEqualTo(25);
-        assertThat(ask(source, "outbox rows")).isGreaterThanOrEqualTo(100);
-
-        // Its numbers have passed the sink's mark by now, so the next leader could not tell by itself.
         cluster.losePower(0);
+        cluster.losePower(3);
         simulation.runFor(Duration.ofSeconds(10));
-        assertThat(ask(sink, "taken")).isEqualTo(25);
-        assertThat(ask(source, "outbox rows")).isGreaterThanOrEqualTo(100);
+        assertThatBothServicesAreUnavailable();
+        assertThat(acknowledged).hasSize(25);
+        assertThat(handled).hasSize(25);
     }
 
     @Test
-    void aSubscriberWhoseReplicasWereAllRestoredTakesNothingPastTheGapAndSaysWhy() {
+    void aRestoredSenderIsFoundOutThoughItsNewBatchesHavePassedItsSubscribersMark() {
         start(1);
+        List<Long> handled = new ArrayList<>();
+        sink.bug = handled::add;
+        uplink = _ -> (_, _, message) ->
+                message instanceof SagaMessage sent && sent.hasStatement() && acknowledged.size() < 125
+                        ? null
+                        : message;
+        emitThenRestore(SOURCE_NODES);
+        emitFor(100);
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(acknowledged).hasSize(125);
+        assertThatBothServicesAreUnavailable();
+        assertThat(handled).hasSize(25);
+    }
 
-        List<String> errors = errorsOf(Inbox.class, () -> {
-            emitThenRestore(SINK_NODES);
-            emitFor(100);
-        });
-
-        assertThat(errors).singleElement().asString().contains("lacks events from source", "restore from a backup");
+    @Test
+    void afterAPowerCutASenderWaitsForItsSubscribersWordAndThenGoesOn() {
+        start(1);
+        emitFor(5);
+        simulation.runFor(Duration.ofSeconds(1));
+        boolean[] silent = {true};
+        uplink = _ -> (_, _, message) ->
+                message instanceof SagaMessage sent && sent.hasStatement() && silent[0] ? null : message;
+        SOURCE_NODES.forEach(cluster::losePower);
+        SOURCE_NODES.forEach(cluster::start);
+        simulation.runFor(Duration.ofSeconds(10));
+        emitFor(5);
+        simulation.runFor(Duration.ofSeconds(2));
         assertThat(ask(sink, "taken")).isEqualTo(5);
-        assertThat(ask(source, "outbox rows")).isGreaterThanOrEqualTo(100);
+
+        silent[0] = false;
+        simulation.runFor(Duration.ofSeconds(2));
+        assertThat(ask(sink, "taken")).isEqualTo(10);
+    }
+
+    private void assertThatBothServicesAreUnavailable() {
+        List<Object> answers = new ArrayList<>();
+        for (Counters service : List.of(source, sink)) {
+            client.get(service).ask(0, StringValue.of("taken"), Duration.ZERO, answers::add, answers::add);
+        }
+        simulation.runFor(Duration.ofMillis(500));
+        assertThat(answers).containsExactly(Requests.Failure.UNAVAILABLE, Requests.Failure.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void aTransactionThatWasDroppedKeepsOnlyItsLaterWrites(int rowsBefore) {
+        start(1);
+        ask(source, "drop " + rowsBefore);
+        assertThat(ask(source, "row 0")).isOne();
+        assertThat(ask(source, "row 1")).isZero();
+        assertThat(ask(source, "kept")).isOne();
     }
 
     /** The sink takes 25 events, and then these nodes go back to when it had taken 5. */

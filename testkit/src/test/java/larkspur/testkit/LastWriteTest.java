@@ -14,29 +14,27 @@ import larkspur.replication.Machine;
 import larkspur.replication.Store;
 import larkspur.replication.Stores;
 import larkspur.replication.v1.Envelope;
+import larkspur.replication.v1.LogPosition;
 import larkspur.replication.v1.Raft;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a start of all nodes makes of a write that only its leader's disk has. */
-class CommitMarkTest {
+/** What a start of all nodes makes of a group's last write, and where it says that write is. */
+class LastWriteTest {
     private static final List<Integer> NODES = List.of(0, 1, 2);
     private static final int LEADER = 0;
-    private static final int LEARNER = 3;
     private static final GroupId GROUP = new GroupId("test", 0);
     private static final ByteString KEY = Clerk.key(1, 1);
     private static final ByteString VALUE = ByteString.copyFromUtf8("written");
 
     private final Simulation simulation = new Simulation(1);
     private final List<Store> terms = new ArrayList<>();
-    private final List<Integer> nodes = new ArrayList<>(NODES);
     private final SimulatedCluster cluster =
             new SimulatedCluster(simulation, SimulatedCluster.SMALL, this::tapped, (_, stores) -> place(stores));
-    private Assignment assignment = Assignment.founding(NODES);
+    private final Assignment assignment = Assignment.founding(NODES);
     /** By the node that an append is for. */
     private BiPredicate<Integer, Raft.Append> lost = (_, _) -> false;
 
@@ -47,40 +45,10 @@ class CommitMarkTest {
         assertThat(terms).hasSize(1);
     }
 
-    @Test
-    void oneThatNeverLeftItsLeaderIsDropped() {
-        assertThatAWriteOfTheLeaderAloneIsDropped();
-    }
-
-    private void assertThatAWriteOfTheLeaderAloneIsDropped() {
-        simulation.network().isolate(LEADER);
-        terms.getLast().put(KEY, VALUE);
-        simulation.runFor(Duration.ofMillis(10));
-        NODES.forEach(cluster::kill);
-
-        assertThat(readAfterStart()).isNull();
-        NODES.forEach(cluster::kill);
-        assertThat(readAfterStart()).isNull();
-    }
-
-    /** Every start finds the damage again, until its segment is recycled. */
-    @Test
-    void alsoIfItsLogWasDamagedEarlier() {
-        cluster.kill(LEADER);
-        SimulatedDisk disk = cluster.disk(LEADER);
-        disk.flipBit("log/000000000001.log", 2 * 512 + 20);
-        cluster.start(LEADER);
-        simulation.runFor(Duration.ofSeconds(10));
-        assertThat(cluster.stores(LEADER).status().getFirst().leadership().node())
-                .isEqualTo(LEADER);
-
-        assertThatAWriteOfTheLeaderAloneIsDropped();
-    }
-
     /** The power fails at the very moment of the answer, and the follower that had the write goes back to before it. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void oneThatWasAnsweredIsKept(boolean wiped) {
+    void anAnsweredWriteIsKeptThoughOnlyItsLeaderStillHasIt(boolean wiped) {
         SimulatedDisk before = cluster.disk(1).backUp();
         simulation.network().isolate(2);
         List<SimulatedDisk> atTheAnswer = new ArrayList<>();
@@ -98,11 +66,10 @@ class CommitMarkTest {
     }
 
     /**
-     * The leader's disk goes back to before the write, and gets it again from a follower, whose disk is then lost. The write fills an
-     * append, so the log once more ends in the term of the old disk's mark.
+     * The leader's disk goes back to before the write, and gets it again from a follower, whose disk is then lost.
      */
     @Test
-    void alsoIfItsLeaderHadToGetItBack() {
+    void anAnsweredWriteIsKeptThoughItsLeaderHadToGetItBack() {
         ByteString large = ByteString.copyFrom(new byte[600 << 10]);
         SimulatedDisk before = cluster.disk(LEADER).backUp();
         simulation.network().cut(1, 2);
@@ -125,7 +92,7 @@ class CommitMarkTest {
     }
 
     @Test
-    void soIsOneThatAFollowerHasThoughItsLeaderNeverHeardSo() {
+    void aWriteThatAFollowerHasIsKeptThoughItsLeaderNeverHeardSo() {
         simulation.network().isolate(2);
         simulation.network().cut(1, LEADER);
         AtomicBoolean answered = new AtomicBoolean();
@@ -139,86 +106,37 @@ class CommitMarkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "on two disks of the copy it may have been answered", withExceptions = AssertionError.class)
-    void aRestoreAgreesWithAGroupThatLostThatFollowersDisk() {
-        simulation.network().isolate(2);
-        simulation.network().cut(1, LEADER);
-        terms.getLast().put(KEY, VALUE);
-        simulation.runFor(Duration.ofMillis(10));
-        NODES.forEach(cluster::kill);
-        List<SimulatedDisk> copies = backUp();
-        cluster.disk(1).wipe();
-        ByteString since = readAfterStart();
-
-        assertThat(readAfterRestore(copies)).isEqualTo(since);
-    }
-
-    @Test
-    @ExpectedToFail(value = "the log ends in a later term than the mark's", withExceptions = AssertionError.class)
-    void andWithOneThatWentOnAfterTheLeaderWasCutOffTwice() {
-        simulation.network().isolate(LEADER);
-        simulation.network().isolate(2);
-        terms.getLast().put(KEY, VALUE);
-        simulation.runFor(Duration.ofSeconds(5));
-        lost = (_, _) -> true;
-        simulation.network().heal();
-        simulation.network().isolate(2);
-        simulation.runUntil(() -> cluster.stores(LEADER).leadership(GROUP) != null, Office.PATIENCE);
-        simulation.runFor(Duration.ofMillis(10));
-        simulation.network().heal();
-        simulation.network().isolate(LEADER);
-        lost = (_, _) -> false;
-
-        assertThatARestoreAgreesWithTheOthers();
-    }
-
-    /** The learner's log says that it votes, so a start waits for that log. The two other voters have never heard of it. */
-    @Test
-    void andWithOneThatWentOnWithoutALeaderAndTheLearnerThatItHadJustPromoted() {
-        terms.getLast().put(Clerk.key(2, 2), VALUE);
+    void itsPositionMovesOnlyOnceItHasCommitted() {
+        Store store = terms.getLast();
+        assertThat(store.lastWrite().getIndex()).isZero();
+        store.put(KEY, VALUE);
         simulation.runFor(Duration.ofSeconds(1));
-        nodes.add(LEARNER);
-        assignment = new Assignment(List.of(LEADER, 1, LEARNER), 1, assignment.recorded());
-        cluster.start(LEARNER);
-        NODES.forEach(node -> place(cluster.stores(node)));
-        simulation.runUntil(
-                () -> cluster.stores(LEADER).status().getFirst().members().getLearnersCount() > 0, Office.PATIENCE);
-        for (int behind : List.of(1, 2)) {
-            simulation.network().cut(LEADER, behind);
-            simulation.network().cut(LEARNER, behind);
-        }
-        AtomicBoolean promoted = new AtomicBoolean();
-        lost = (to, append) -> {
-            promoted.compareAndSet(false, to == 1 && append.getEntriesCount() > 0);
-            return false;
-        };
-        simulation.runUntil(promoted::get, Office.PATIENCE);
+        LogPosition first = cluster.stores(LEADER).committed(GROUP);
+        assertThat(store.lastWrite()).isEqualTo(first);
+
+        simulation.network().isolate(LEADER);
+        store.put(KEY, VALUE);
+        simulation.runFor(Duration.ofMillis(100));
+        assertThat(store.lastWrite()).isEqualTo(first);
+    }
+
+    @Test
+    void itsPositionOutlastsTermsThatWriteNothingAndTheirCheckpoints() {
         terms.getLast().put(KEY, VALUE);
-        simulation.runFor(Duration.ofMillis(10));
-
-        assertThatARestoreAgreesWithTheOthers();
-    }
-
-    private void assertThatARestoreAgreesWithTheOthers() {
-        List<SimulatedDisk> copies = backUp();
-        ByteString since = readInTheNextTerm();
-
-        assertThat(readAfterRestore(copies)).isEqualTo(since);
-    }
-
-    private List<SimulatedDisk> backUp() {
-        return nodes.stream().map(node -> cluster.disk(node).backUp()).toList();
-    }
-
-    private @Nullable ByteString readAfterRestore(List<SimulatedDisk> copies) {
-        nodes.forEach(cluster::kill);
-        nodes.forEach(node -> cluster.disk(node).restore(copies.get(node)));
-        return readAfterStart();
+        simulation.runFor(Duration.ofSeconds(1));
+        LogPosition written = cluster.stores(LEADER).committed(GROUP);
+        for (int start = 0; start < 2; start++) {
+            NODES.forEach(cluster::kill);
+            assertThat(readAfterStart()).isEqualTo(VALUE);
+            simulation.runFor(Duration.ofMinutes(2));
+        }
+        assertThat(cluster.stores(LEADER).status().getFirst().checkpointIndex()).isGreaterThan(written.getIndex());
+        assertThat(terms.getLast().lastWrite()).isEqualTo(written);
     }
 
     private @Nullable ByteString readAfterStart() {
         simulation.network().heal();
-        nodes.forEach(cluster::start);
+        NODES.forEach(cluster::start);
         return readInTheNextTerm();
     }
 
