@@ -38,6 +38,7 @@ import larkspur.testkit.TappedStores;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A simulated cluster of one node and one shard, whose rows can be given and taken as text: service, table, key, value. */
 final class LoneNode {
@@ -69,7 +70,8 @@ final class LoneNode {
             int backlogLimit,
             Function<HttpRequest, HttpClient.Result> providers) {
         new SimulatedCluster(simulation, (process, stores) -> {
-                    HttpClient client = (request, _, callback) -> Optional.ofNullable(providers.apply(request))
+                    HttpClient client = (request, _, callback) -> Optional.ofNullable(
+                                    request.path().equals("/v1/fence") ? granted(request) : providers.apply(request))
                             .ifPresent(result -> {
                                 Duration latency = latencies.get(request.path());
                                 if (latency == null) {
@@ -92,6 +94,13 @@ final class LoneNode {
                 })
                 .start(0);
         simulation.runUntil(() -> led != null, Duration.ofMinutes(1));
+    }
+
+    /** These providers keep no positions, so they take any fence. */
+    private static HttpResponse granted(HttpRequest installation) {
+        String body = "{\"fence\": "
+                + JsonMapper.shared().readTree(installation.body()).get("fence") + "}";
+        return HttpResponse.of(200, "application/json", body.getBytes(StandardCharsets.UTF_8));
     }
 
     /** The provider's own, which says that the call did nothing. */

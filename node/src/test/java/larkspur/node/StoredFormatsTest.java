@@ -82,8 +82,8 @@ class StoredFormatsTest {
             poisoned-parked confirmed no_reason held charged 1/6 [authorize, reserve, book, capture]
             releasing rejected undeliverable none uncharged 0/4 [lookup, lookup]
             authorizing confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
-            backing-off confirmed no_reason held charged 0/4 [lookup, lookup, reserve, book, capture]
-            booking confirmed no_reason held charged 0/4 [lookup, lookup, capture]
+            backing-off confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
+            booking confirmed no_reason held charged 0/4 [lookup, capture]
             poisoned-failing confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]
             just-accepted confirmed no_reason held charged 0/4 [lookup, reserve, book, capture]
             """;

@@ -113,6 +113,7 @@ class TracingTest {
                 .setPlace(PlaceOrder.newBuilder()
                         .setCustomer("ada")
                         .setIdempotencyKey("key")
+                        .setPaymentToken("tok")
                         .setBasket(basket)
                         .setTraceparent(trace)));
     }

@@ -83,7 +83,7 @@ final class Calls {
         add("placeOrder", Calls::place);
         add("listOrders", api -> api.listOrders(CUSTOMER, 100, null));
         add("readOrder", api -> api.readOrder(CUSTOMER, confirmed, PAST_32_BITS, "10ms"));
-        add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay"));
+        add("replayOrder", api -> api.replayOrder(CUSTOMER, toReplay, "replay", null));
         add("cancelOrder", api -> api.cancelOrder(CUSTOMER, toCancel, "cancel"));
         calls.add(new Call("dismissOrder", "not_dismissible", api -> api.dismissOrder(CUSTOMER, confirmed, null)));
     }
