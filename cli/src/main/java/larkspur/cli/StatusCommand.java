@@ -106,12 +106,6 @@ final class StatusCommand implements Callable<Integer> {
                 out.printf("New orders are refused with %s in %,d of the shards.%n", code, shards);
             }
         }
-        long restored = sums.path("shards_restored_alone").asLong(0);
-        if (restored > 0) {
-            out.printf(
-                    "New orders are refused in %,d of the shards: one service was restored without the others.%n",
-                    restored);
-        }
         long turnedAway = cluster.path("nodes")
                 .valueStream()
                 .mapToLong(node -> node.at("/latency/turned_away/count").asLong(0))

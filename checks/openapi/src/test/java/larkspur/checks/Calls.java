@@ -20,6 +20,7 @@ import org.openapitools.client.model.Line;
 import org.openapitools.client.model.NewOrder;
 import org.openapitools.client.model.Order;
 import org.openapitools.client.model.Reason;
+import org.openapitools.client.model.RecoveryRequest;
 import org.openapitools.client.model.Service;
 
 /** At least one call of every operation, and the orders and jobs that those calls need. A new route needs a line here. */
@@ -117,6 +118,8 @@ final class Calls {
         calls.add(new Call("drainNode", "unsafe", api -> api.drainNode("2")));
         calls.add(new Call("declareNodeGone", "unsafe", api -> api.declareNodeGone("2")));
         add("resumeNode", api -> api.resumeNode("2"));
+        add("startRecovery", api -> api.startRecovery(new RecoveryRequest().takeOver(false)));
+        add("readRecovery", DefaultApi::readRecovery);
         add("readTopology", DefaultApi::readTopology);
         add("liveness", DefaultApi::liveness);
         add("health", DefaultApi::health);

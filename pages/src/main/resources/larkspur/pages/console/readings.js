@@ -164,12 +164,6 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
     "They get backlog_full until orders have finished.",
   );
   raise(
-    sums.shards_restored_alone > 0,
-    "bad",
-    `New orders are refused in ${counted(sums.shards_restored_alone, "shard")}: one service was restored alone.`,
-    "No order of theirs can finish until every node is restored from one backup.",
-  );
-  raise(
     isFailing({ calls: accepted + turnedAway, failures: turnedAway }),
     "bad",
     `${number(turnedAway)} of ${counted(accepted + turnedAway, "order")} got a 503 in the last 5 s.`,
