@@ -5,74 +5,76 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
-import larkspur.simulators.v1.Call;
 import larkspur.verify.evidence.Sighting;
 
 /**
- * Judges what the other checks must leave out: the answers between a copy and its restore. An order of the copy may go back to an
- * earlier status for a while, but its version may not, and it must end as its customer was told.
+ * Judges the answers that {@link Recollection} leaves out. An order ends as its customer was told, and its version rises in a
+ * recovery, whichever history showed it before.
  */
-record AcrossRestores(Backups backups, List<Call> calls, Story story) {
-    /** Takes every answer that was ever given, with the closing audit last. Returns what is broken, in words. */
-    List<String> judge(List<Exchange> answers) {
-        Map<String, List<Sighting>> byOrder = new LinkedHashMap<>();
-        for (Exchange answer : answers) {
-            for (SeenOrder order : answer.getOrdersList()) {
-                byOrder.computeIfAbsent(order.getId(), _ -> new ArrayList<>()).add(new Sighting(order, answer));
-            }
-        }
+record AcrossRestores(Forks forks, Story story) {
+    /** Returns what is broken, in words. */
+    List<String> judge(List<Exchange> history, List<Exchange> audit) {
+        Map<String, List<Sighting>> ends = sightings(audit.stream());
         List<String> broken = new ArrayList<>();
-        for (List<Sighting> sightings : byOrder.values()) {
-            if (backups.isForgotten(sightings.getLast().answeredMicros())) {
-                story.count("orders that a restore lost", 1);
-                continue;
-            }
-            sightings.stream()
-                    .filter(sighting -> backups.isForgotten(sighting.answeredMicros()))
-                    .flatMap(forgotten -> flawAfter(forgotten, sightings).stream())
-                    .findFirst()
-                    .ifPresent(broken::add);
-        }
+        sightings(Stream.concat(history.stream(), audit.stream()))
+                .forEach((id, sightings) -> sightings.stream()
+                        .filter(sighting -> !forks.isCurrent(sighting.via()))
+                        .flatMap(told ->
+                                (ends.containsKey(id) ? flawAfter(told, sightings) : flawInLosing(told)).stream())
+                        .findFirst()
+                        .ifPresent(broken::add));
         return broken;
     }
 
-    private Optional<String> flawAfter(Sighting forgotten, List<Sighting> all) {
-        SeenOrder was = forgotten.order();
+    private static Map<String, List<Sighting>> sightings(Stream<Exchange> answers) {
+        Map<String, List<Sighting>> byOrder = new LinkedHashMap<>();
+        answers.forEach(answer -> answer.getOrdersList()
+                .forEach(order -> byOrder.computeIfAbsent(order.getId(), _ -> new ArrayList<>())
+                        .add(new Sighting(order, answer))));
+        return byOrder;
+    }
+
+    /** An order that no provider has heard of may go with its history. It can't have ended, since every ending needs a provider. */
+    private Optional<String> flawInLosing(Sighting told) {
+        return forks.isForgotten(told.via()) && !told.isFinal()
+                ? Optional.empty()
+                : Optional.of("P2, across a restore: order %s is lost, though it showed %s"
+                        .formatted(told.order().getId(), describe(told.order())));
+    }
+
+    private Optional<String> flawAfter(Sighting told, List<Sighting> all) {
+        SeenOrder was = told.order();
         for (Sighting later : all) {
-            long version = later.order().getVersion();
-            if (version == was.getVersion() && !later.order().equals(was)) {
-                return flaw("one version names two states", forgotten, later);
-            }
-            if (version < was.getVersion() && forgotten.answeredMicros() < later.sentMicros()) {
-                return flaw("its version went back", forgotten, later);
+            if (!forks.isStale(later.via())
+                    && forks.closures().closedBetween(was.getCustomer(), told.answeredMicros(), later.answeredMicros())
+                    && !mayShareATimeline(told, later)
+                    && later.order().getVersion() <= was.getVersion()) {
+                return flaw("its version did not rise in the recovery", told, later);
             }
         }
         Sighting end = all.getLast();
-        if (!forgotten.isFinal() || end.is(was.getStatus())) {
-            return Optional.empty();
-        }
-        if (forgotten.is("cancelled") && !leftAMark(was)) {
-            story.count("cancellations that a restore lost before any provider heard of them", 1);
-            return Optional.empty();
-        }
-        return flaw("a final status changed", forgotten, end);
+        return !told.isFinal() || end.is(was.getStatus()) || mayEndOtherwise(told)
+                ? Optional.empty()
+                : flaw("a final status changed", told, end);
     }
 
-    /** The providers are all that outlasts a restore. */
-    private boolean leftAMark(SeenOrder order) {
-        return calls.stream()
-                .anyMatch(call -> call.getOrder().equals(order.getId())
-                        && backups.isForgotten(call.getExecutedMicros())
-                        && isMark(call));
+    /** A rollback after that recovery takes its timeline back, and nobody may notice. */
+    private boolean mayShareATimeline(Sighting told, Sighting later) {
+        return forks.unannounced().stream()
+                .anyMatch(fork -> fork.forgets(told.answeredMicros())
+                        && fork.startMicros() <= later.answeredMicros()
+                        && !forks.closures()
+                                .closedBetween(told.order().getCustomer(), fork.startMicros(), later.answeredMicros()));
     }
 
-    /** A rejection is voided and released too. A cancellation's undo is told by its try, which counts from 1,000,001. */
-    private static boolean isMark(Call call) {
-        return Set.of("unbooked", "released", "voided", "nothing").contains(call.getResult())
-                && (call.getOperation().equals("unbook") || call.getKey().matches(".*-try\\d{7,}"));
+    /** The first two limits. They never cover a cancellation, which is answered only once a provider has its note. */
+    private boolean mayEndOtherwise(Sighting told) {
+        boolean may = !told.is("cancelled") && (forks.isStale(told.via()) || forks.isRolledBackUnseen(told.via()));
+        story.count("endings that changed within the limits", may ? 1 : 0);
+        return may;
     }
 
     private static Optional<String> flaw(String what, Sighting before, Sighting after) {

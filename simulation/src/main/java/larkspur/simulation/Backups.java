@@ -2,68 +2,43 @@ package larkspur.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import larkspur.load.v1.Exchange;
-import larkspur.load.v1.SeenOrder;
-import larkspur.simulators.v1.Call;
 import larkspur.testkit.SimulatedDisk;
-import larkspur.testkit.Simulation;
 
-/** Copies all nodes' disks and puts them back, and works out which evidence the cluster can still be held to afterwards. */
+/** Copies all nodes' disks, and starts nodes on such a copy: in the cluster's place, or beside it. */
 final class Backups {
     /** A simulator executes a late call after 30 s at most, and a packet or a request is delayed for less than that. */
-    private static final Duration DOWNTIME = Duration.ofSeconds(35);
+    static final Duration UNTIL_ALL_IS_QUIET = Duration.ofSeconds(35);
 
     /** Every node's disk at one instant. */
     record Copy(long micros, SortedMap<Integer, SimulatedDisk> disks) {}
 
-    /** The time from a copy to the start of the nodes on it, of which the cluster remembers nothing. */
-    private record Gap(long fromMicros, long untilMicros) {
-        boolean contains(long micros) {
-            return fromMicros <= micros && micros < untilMicros;
-        }
-    }
-
-    /** A run up to one of its restores. */
-    record Cut(Backups earlier, long micros) {
-        Evidence of(List<Exchange> history, List<Call> calls) {
-            List<Exchange> before = earlier.remembered(history.stream()
-                    .filter(exchange -> exchange.getSentMicros() < micros)
-                    .map(exchange -> exchange.getAnsweredMicros() < micros ? exchange : unanswered(exchange))
-                    .toList());
-            List<Call> received = calls.stream()
-                    .filter(call -> call.getReceivedMicros() < micros)
-                    .toList();
-            return new Evidence(before, List.of(), earlier.ofRememberedOrders(received, before));
-        }
-    }
-
-    private final Simulation simulation;
+    private final World world;
     private final Story story;
     private final Fleet fleet;
-    private final List<Gap> gaps = new ArrayList<>();
-    private final List<Exchange> jobsInCopies = new ArrayList<>();
+    private final List<Fork> forks = new ArrayList<>();
+    private Duration downtime = UNTIL_ALL_IS_QUIET;
 
-    Backups(Simulation simulation, Story story, Fleet fleet) {
-        this.simulation = simulation;
-        this.story = story;
-        this.fleet = fleet;
+    Backups(World world) {
+        this.world = world;
+        this.story = world.story;
+        this.fleet = world.fleet;
+    }
+
+    Forks forks() {
+        return new Forks(List.copyOf(forks), fleet.closures());
+    }
+
+    /** After a short one, calls of the nodes that were killed are still on their way. */
+    void setDowntime(Duration time) {
+        downtime = time;
     }
 
     Copy take() {
         story.tell("all disks are copied");
-        for (long job = fleet.leaders().runningReplays(); job > 0; job--) {
-            jobsInCopies.add(Exchange.newBuilder()
-                    .setSentMicros(story.micros())
-                    .setAnsweredMicros(story.micros())
-                    .build());
-        }
         SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>();
         fleet.inService()
                 .forEach(node -> disks.put(node, fleet.cluster().disk(node).backUp()));
@@ -74,89 +49,54 @@ final class Backups {
         restore(copy, () -> {});
     }
 
-    /** Kills all nodes, runs the task once their last calls are over, and starts them on the copy. */
+    /** Kills all nodes, runs the task after the downtime, and starts them on the copy as {@code larkspur restore} leaves it. */
     void restore(Copy copy, Runnable whileDown) {
-        story.tell("all nodes are killed, to be restored");
-        fleet.inService().forEach(fleet.cluster()::kill);
-        simulation.runFor(DOWNTIME);
+        replace(Fork.Kind.RESTORE, copy, fleet.inService(), whileDown);
+        story.count("restores that were announced", 1);
+    }
+
+    /** The same, but nobody runs {@code larkspur restore}. */
+    void rollBack(Copy copy, Runnable whileDown) {
+        replace(Fork.Kind.ROLLBACK, copy, fleet.inService(), whileDown);
+        story.count("rollbacks that were not announced", 1);
+    }
+
+    /** The same for the nodes of one service, while the others run on. Only a restore of all nodes mends that. */
+    void rollBackAlone(Copy copy, String service) {
+        world.recoveries.stayAway();
+        replace(Fork.Kind.ROLLBACK, copy, world.plan.nodesOf(service), () -> {});
+        story.count("rollbacks of one service", 1);
+    }
+
+    /** Starts a second cluster on the copy, with the same providers and archive. It gets half of all requests until it is stopped. */
+    Fleet startTwin(Copy copy, boolean announced) {
+        story.tell("a twin of the cluster starts on the copy");
+        story.count("twins of the cluster", 1);
+        forks.add(new Fork(Fork.Kind.TWIN, copy.micros, story.micros()));
+        fleet.closures().giveCause();
+        Fleet twin = fleet.twinOn(copy.disks, announced);
+        world.clients.shareWith(twin, 0.5);
+        return twin;
+    }
+
+    void stopTwin(Fleet twin) {
+        story.tell("the twin is switched off");
+        world.clients.shareWith(twin, 0);
+        twin.inService().forEach(twin::retire);
+    }
+
+    private void replace(Fork.Kind kind, Copy copy, Collection<Integer> nodes, Runnable whileDown) {
+        story.tell("nodes " + nodes + " are killed");
+        nodes.forEach(fleet.cluster()::kill);
+        world.simulation.runFor(downtime);
         whileDown.run();
-        story.tell("all disks are restored from the copy");
-        story.count("restores of all nodes", 1);
-        gaps.add(new Gap(copy.micros, story.micros()));
-        copy.disks.forEach((node, disk) -> fleet.cluster().disk(node).restore(disk));
-        fleet.leaders().forgetTerms();
-        copy.disks.keySet().forEach(fleet::startIfDead);
-    }
-
-    /** For each restore, what was known just before it: the earlier restores, and everything that it forgot. */
-    List<Cut> cuts() {
-        return IntStream.range(0, gaps.size())
-                .mapToObj(restore -> {
-                    Backups earlier = new Backups(simulation, story, fleet);
-                    earlier.gaps.addAll(gaps.subList(0, restore));
-                    return new Cut(earlier, gaps.get(restore).untilMicros);
-                })
-                .toList();
-    }
-
-    /** The bulk replays that were running at a copy, as if sent then. A restore forgets which orders they took afterwards. */
-    List<Exchange> jobsInCopies() {
-        return jobsInCopies;
-    }
-
-    boolean hasRestored() {
-        return !gaps.isEmpty();
-    }
-
-    boolean isForgotten(long micros) {
-        return gaps.stream().anyMatch(gap -> gap.contains(micros));
-    }
-
-    boolean areForgottenTogether(long micros, long otherMicros) {
-        return gaps.stream().anyMatch(gap -> gap.contains(micros) && gap.contains(otherMicros));
-    }
-
-    /** Without the answers that were given between a copy and its restore. An order that was sent before the copy may be in it. */
-    List<Exchange> remembered(List<Exchange> history) {
-        return history.stream()
-                .filter(exchange -> !isForgotten(exchange.getSentMicros()))
-                .map(exchange -> isForgotten(exchange.getAnsweredMicros()) ? unanswered(exchange) : exchange)
-                .toList();
-    }
-
-    /**
-     * The whole ledgers of the orders that the cluster must know. Only an order that was neither shown nor sent to a provider
-     * outside a gap can have been accepted after the copy.
-     */
-    List<Call> ofRememberedOrders(List<Call> calls, List<Exchange> remembered) {
-        Set<String> orders = Stream.concat(
-                        remembered.stream()
-                                .flatMap(exchange -> exchange.getOrdersList().stream())
-                                .map(SeenOrder::getId),
-                        calls.stream()
-                                .filter(call -> !isForgotten(call.getReceivedMicros()))
-                                .map(Call::getOrder))
-                .collect(Collectors.toSet());
-        return calls.stream()
-                .filter(call -> orders.contains(call.getOrder()) && !isUntraceableCapture(call))
-                .toList();
-    }
-
-    /** The judge holds an order to every capture that was received, but no look-up shows one that got no verdict and had no effect. */
-    private boolean isUntraceableCapture(Call call) {
-        return call.getOperation().equals("capture")
-                && isForgotten(call.getReceivedMicros())
-                && !call.getExecuted()
-                && !Set.of("captured", "no_hold").contains(call.getResult());
-    }
-
-    private static Exchange unanswered(Exchange exchange) {
-        return exchange.toBuilder()
-                .clearHttpStatus()
-                .clearProblem()
-                .clearReplayed()
-                .clearOrders()
-                .clearNextCursor()
-                .build();
+        story.tell(kind == Fork.Kind.RESTORE ? "they are restored from the copy" : "they are rolled back to the copy");
+        forks.add(new Fork(kind, copy.micros, story.micros()));
+        fleet.closures().noteRestore();
+        fleet.leaders().forgetTerms(nodes);
+        SortedMap<Integer, SimulatedDisk> disks = new TreeMap<>(copy.disks);
+        disks.keySet().retainAll(nodes);
+        disks.forEach((node, disk) -> fleet.putBack(node, disk, kind == Fork.Kind.RESTORE));
+        disks.keySet().forEach(fleet::startIfDead);
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import larkspur.client.ApiRequests;
 import larkspur.client.FencingTokens;
 import larkspur.load.Requests;
@@ -37,17 +37,23 @@ final class Clients {
     /** Anything else, such as a 400 or a 500, is a bug whatever has failed. */
     private static final Set<Integer> EXPECTED_STATUSES = Set.of(200, 202, 404, 409, 422, 503);
 
+    private static final String TWIN = "twin ";
+
+    private record Address(Fleet fleet, int node) {}
+
     private final Story story;
     private final Cues cues;
     private final Dice dice;
     private final Fleet fleet;
     private final int shards;
     private final FencingTokens tokens = new FencingTokens();
-    private final IntFunction<HttpClient> dial;
-    private final Map<Integer, HttpClient> connections = new HashMap<>();
+    private final Function<Address, HttpClient> dial;
+    private final Map<Address, HttpClient> connections = new HashMap<>();
     private final List<Exchange> history = new ArrayList<>();
-    private final List<Exchange> acceptedReplays = new ArrayList<>();
+    private final List<Exchange> dismissals = new ArrayList<>();
     private final Map<String, SeenOrder> latest = new LinkedHashMap<>();
+    private Fleet twin;
+    private double twinsShare;
 
     Clients(Simulation simulation, Story story, Wire wire, Cues cues, Fleet fleet, int shards) {
         this.shards = shards;
@@ -55,13 +61,24 @@ final class Clients {
         this.cues = cues;
         this.dice = new Dice(simulation.newRandom());
         this.fleet = fleet;
-        this.dial = node -> wire.connect(simulation.loop(), () -> fleet.server(node));
+        this.twin = fleet;
+        this.dial = to -> wire.connect(simulation.loop(), () -> to.fleet.server(to.node));
     }
 
     static Exchange.Builder reading(SeenOrder order) {
         return Exchange.newBuilder()
                 .setCustomer(order.getCustomer())
                 .setRead(Read.newBuilder().setOrderId(order.getId()));
+    }
+
+    static boolean askedTheTwin(Exchange exchange) {
+        return exchange.getNode().startsWith(TWIN);
+    }
+
+    /** This share of the requests goes to the twin from now on. */
+    void shareWith(Fleet other, double share) {
+        twin = other;
+        twinsShare = share;
     }
 
     List<Exchange> history() {
@@ -83,7 +100,7 @@ final class Clients {
         record(reading(order), HttpRequest.get(pathOf(order) + query, STOREFRONT), then);
     }
 
-    /** Replays or cancels an order. The answer shows it, and so counts as a read. */
+    /** Replays, cancels or dismisses an order. The answer shows it, and so counts as a read. */
     void intervene(String verb, SeenOrder order) {
         intervene(verb, order, _ -> {});
     }
@@ -103,17 +120,16 @@ final class Clients {
             if (answered.getHttpStatus() != 0) {
                 story.count(verb + " answered " + answered.getHttpStatus() + " " + answered.getProblem(), 1);
             }
-            // One that got no decision may have been made too.
-            if (verb.equals("replay") && List.of(202, 503, 0).contains(answered.getHttpStatus())) {
-                acceptedReplays.add(
-                        answered.toBuilder().clearOrders().addOrders(order).build());
+            if (verb.equals("dismiss") && answered.getHttpStatus() == 202) {
+                dismissals.add(answered);
             }
             then.accept(answered);
         });
     }
 
-    List<Exchange> acceptedReplays() {
-        return acceptedReplays;
+    /** Those that were answered 202. */
+    List<Exchange> dismissals() {
+        return dismissals;
     }
 
     /** Any other request of an operator's. The callback gets null unless it succeeded. */
@@ -128,40 +144,25 @@ final class Clients {
 
     private void operate(
             String method, String target, String json, Headers headers, Consumer<@Nullable JsonNode> then) {
-        // A job names no order, and may run although its answer is lost.
-        Exchange job = Exchange.newBuilder()
-                .setSentMicros(story.micros())
-                .setAnsweredMicros(story.micros())
-                .build();
-        boolean replays = method.equals("POST") && target.equals("/v1/replays");
-        if (replays) {
-            acceptedReplays.add(job);
-        }
         send(
-                dice.pick(fleet.inService()),
+                anyAddress(),
                 HttpRequest.of(method, target, headers, json.getBytes(StandardCharsets.UTF_8)),
-                result -> {
-                    JsonNode answer = result instanceof HttpResponse response && response.status() / 100 == 2
-                            ? JsonMapper.shared().readTree(response.body())
-                            : null;
-                    if (replays && acceptedReplays.remove(job) && !tookNothing(result, answer)) {
-                        acceptedReplays.add(job.toBuilder()
-                                .setAnsweredMicros(story.micros())
-                                .build());
-                    }
-                    then.accept(answer);
-                });
+                result -> then.accept(
+                        result instanceof HttpResponse response && response.status() / 100 == 2
+                                ? JsonMapper.shared().readTree(response.body())
+                                : null));
     }
 
-    private static boolean tookNothing(HttpClient.Result result, @Nullable JsonNode job) {
-        return result instanceof HttpClient.NotSent
-                || (result instanceof HttpResponse response && response.status() / 100 == 4)
-                || (job != null && job.get("matched").asLong() == 0);
+    private Address anyAddress() {
+        Fleet cluster = twinsShare > 0 && dice.chance(twinsShare) ? twin : fleet;
+        return new Address(cluster, dice.pick(cluster.inService()));
     }
 
     private void record(Exchange.Builder asked, HttpRequest request, Consumer<Exchange> then) {
-        int node = dice.pick(fleet.inService());
-        Exchange.Builder exchange = asked.clone().setNode("node " + node).setSentMicros(story.micros());
+        Address to = anyAddress();
+        boolean own = to.fleet.equals(fleet);
+        Exchange.Builder exchange =
+                asked.clone().setNode((own ? "" : TWIN) + "node " + to.node).setSentMicros(story.micros());
         // Until its answer comes it is on record as unanswered, since it may have had its effect.
         int place = history.size();
         history.add(exchange.build());
@@ -174,16 +175,16 @@ final class Clients {
                         order.setAcceptedMicros(Fleet.trueMicros(order.getAcceptedMicros()))
                                 .build());
             }
-            if (exchange.hasPlace() && exchange.getHttpStatus() == 202) {
-                cues.happened(Cues.Moment.ACCEPTED_AN_ORDER, node);
+            if (own && exchange.hasPlace() && exchange.getHttpStatus() == 202) {
+                cues.happened(Cues.Moment.ACCEPTED_AN_ORDER, to.node);
             }
             history.set(place, exchange.build());
             then.accept(history.get(place));
         };
         if (callsWithoutToken(asked.getCustomer())) {
-            send(node, request, answered);
+            send(to, request, answered);
         } else {
-            sendFenced(node, shard, request, answered);
+            sendFenced(to, shard, request, answered);
         }
     }
 
@@ -193,19 +194,19 @@ final class Clients {
     }
 
     /** As the Java client does. */
-    private void sendFenced(int node, int shard, HttpRequest request, Consumer<HttpClient.Result> then) {
-        send(node, tokens.addTo(request, shard), result -> {
+    private void sendFenced(Address to, int shard, HttpRequest request, Consumer<HttpClient.Result> then) {
+        send(to, tokens.addTo(request, shard), result -> {
             if (tokens.renewFrom(result, shard)) {
-                sendFenced(node, shard, request, then);
+                sendFenced(to, shard, request, then);
             } else {
                 then.accept(result);
             }
         });
     }
 
-    private void send(int node, HttpRequest request, Consumer<HttpClient.Result> then) {
+    private void send(Address to, HttpRequest request, Consumer<HttpClient.Result> then) {
         Duration timeout = dice.chance(0.1) ? dice.millis(1, 1000) : PATIENT;
-        connections.computeIfAbsent(node, dial::apply).send(request, timeout, result -> {
+        connections.computeIfAbsent(to, dial).send(request, timeout, result -> {
             if (result instanceof HttpResponse response && !EXPECTED_STATUSES.contains(response.status())) {
                 throw new AssertionError(request.target() + " was answered " + response.text());
             }

@@ -3,12 +3,9 @@ package larkspur.simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
-import larkspur.simulators.v1.Call;
-import larkspur.verify.checks.Terms;
-import larkspur.verify.evidence.OrderEvidence;
+import larkspur.load.v1.SeenOrder;
 import tools.jackson.databind.JsonNode;
 
 /** After the faults: lets the cluster come to rest, replays what is parked once, and has every promise judged. */
@@ -37,71 +34,86 @@ final class Closing {
     static void run(World world, List<String> failures) {
         Closing closing = new Closing(world, failures);
         closing.settle();
-        closing.judge();
+        List<Exchange> history = closing.lastAnswers();
+        failures.addAll(new Verdict(world, closing.replaysOfEverything).on(history, closing.audit()));
     }
 
     private void settle() {
         world.shoppers.stopPlacing();
+        world.recoveries.attend();
         world.providers.answerAtOnce();
         if (!comeToRest()) {
             return;
         }
         world.simulation.runFor(AFTERMATH);
         comeToRest();
-        List<String> unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
-        JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
-        letters.forEach(letter -> Operators.requireExplained(letter, world.backups));
-        if (!letters.isEmpty()) {
-            if (world.restartsAtRest) {
-                restartAtRest();
-            }
+        if (world.restartsAtRest) {
+            cutPowerAtRest();
+        }
+        if (!letters().isEmpty()) {
             world.story.tell("everything that is parked is replayed");
             world.story.count("runs that ended with a replay", 1);
             replaysOfEverything.add(world.story.micros());
             runJob("/v1/replays");
             comeToRest();
-            unfinished = world.fleet.leaders().leftIn(Leaders.UNFINISHED);
+            dismissWhatCannotBePaid();
         }
-        failures.addAll(unfinished);
+        failures.addAll(world.fleet.leaders().leftIn(Leaders.UNFINISHED));
         if (!world.fleet.leaders().doKeysMatchOrders(world.vaults.isInUse())) {
             failures.add("The keys that never expire are not those of the orders on the nodes");
         }
     }
 
-    /** A restart gives nobody leave to move a stuck order, whatever it is stuck in. */
-    private void restartAtRest() {
-        world.story.tell("all nodes restart, with nothing under way");
-        world.story.count("restarts with orders stuck", 1);
+    /** With no call under way, a power cut must cost no look-up and move no stuck order. {@link Closures} sees to it that no shard closes. */
+    private void cutPowerAtRest() {
+        world.story.tell("all nodes lose power, with nothing under way");
         List<Letter> before = letters();
-        world.fleet.restartAll();
+        world.story.count("power cuts with orders stuck", before.isEmpty() ? 0 : 1);
+        int callsBefore = world.providers.calls().size();
+        world.fleet.inService().forEach(world.fleet.cluster()::losePower);
+        world.fleet.inService().forEach(world.fleet::startIfDead);
         world.simulation.runUntil(() -> world.fleet.inService().stream().allMatch(world.fleet::isReady), SETTLING_TIME);
-        world.simulation.runFor(AFTERMATH);
         comeToRest();
         List<Letter> after = letters();
-        List<Letter> due = before.stream()
-                .filter(letter -> after.contains(letter) || !isForNewsOfACapture(letter))
-                .toList();
-        if (!after.equals(due)) {
-            failures.add("A restart changed the dead letters from " + before + " to " + after);
+        if (!after.equals(before)) {
+            failures.add("A power cut changed the dead letters from " + before + " to " + after);
+        }
+        int calls = world.providers.calls().size() - callsBefore;
+        if (calls > 0) {
+            failures.add("A power cut with no call in doubt cost " + calls + " calls or look-ups");
         }
     }
 
-    /** The look-up brings that news too, so such a letter may go. */
-    private boolean isForNewsOfACapture(Letter letter) {
-        return letter.service().equals("intake")
-                && world.providers.calls().stream()
-                        .anyMatch(call -> call.getOrder().equals(letter.order())
-                                && call.getResult().equals("captured"));
+    /** An order that a recovery brought back has no payment token, so no replay can renew its hold. */
+    private void dismissWhatCannotBePaid() {
+        for (Letter letter : letters()) {
+            SeenOrder order = world.insist(
+                    "a read",
+                    then -> world.clients.shop(
+                            Clients.reading(letter.order),
+                            answer -> then.accept(answer.getOrdersCount() > 0 ? answer.getOrders(0) : null)));
+            if (Recollection.hasNoBasket(order) && order.getCharge().equals("failed")) {
+                world.story.count("returned orders whose hold had ended", 1);
+                world.<Exchange>insist(
+                        "a dismissal",
+                        then -> world.clients.intervene(
+                                "dismiss",
+                                order,
+                                order.getId(),
+                                answer -> then.accept(answer.getHttpStatus() == 202 ? answer : null)));
+                comeToRest();
+            }
+        }
     }
 
-    private record Letter(String order, String service, String reason) {}
+    private record Letter(SeenOrder order, String service, String reason) {}
 
     private List<Letter> letters() {
-        return operate("GET", Operators.DEAD_LETTERS, "")
-                .get("dead_letters")
-                .valueStream()
+        JsonNode letters = operate("GET", Operators.DEAD_LETTERS, "").get("dead_letters");
+        letters.forEach(Operators::requireExplained);
+        return letters.valueStream()
                 .map(letter -> new Letter(
-                        letter.get("order").asString(),
+                        Operators.orderOf(letter),
                         letter.get("service").asString(),
                         letter.get("reason").asString()))
                 .toList();
@@ -138,6 +150,10 @@ final class Closing {
 
     private List<String> unrest() {
         List<String> unrest = world.fleet.leaders().leftIn(Leaders.UNDER_WAY);
+        unrest.addAll(world.fleet.leaders().withoutFences());
+        if (world.recoveries.isBusy()) {
+            unrest.add("a recovery has not ended");
+        }
         unrest.addAll(world.caretaker.unfinished());
         unrest.addAll(Layout.flaws(world.plan, world.fleet));
         if (world.wire.isTravelling()) {
@@ -146,13 +162,16 @@ final class Closing {
         return unrest;
     }
 
-    private void judge() {
+    private List<Exchange> lastAnswers() {
         world.shoppers.stopLooking();
         if (world.vaults.isInUse()) {
             world.simulation.runFor(ARCHIVING);
         }
 
-        List<Exchange> history = world.backups.remembered(world.clients.history());
+        return List.copyOf(world.clients.history());
+    }
+
+    private List<Exchange> audit() {
         List<Exchange> audit = new ArrayList<>();
         for (String customer : world.shoppers.customers()) {
             audit.addAll(world.<List<Exchange>>insist(
@@ -168,61 +187,7 @@ final class Closing {
                     })));
         }
         checkBacklog(audit.stream().mapToLong(Exchange::getOrdersCount).sum());
-        long pending = Crowding.peak(history);
-        if (pending > world.plan.backlogLimit()) {
-            failures.add("P9: " + pending + " orders were pending at once, past the backlog limit");
-        }
-        List<Call> calls = world.backups.ofRememberedOrders(
-                world.providers.calls(),
-                Stream.concat(history.stream(), audit.stream()).toList());
-        failures.addAll(new AcrossRestores(world.backups, world.providers.calls(), world.story)
-                .judge(Stream.concat(world.clients.history().stream(), audit.stream())
-                        .toList()));
-        Evidence evidence = new Evidence(history, audit, calls);
-        List<Exchange> replays = Stream.concat(
-                        world.clients.acceptedReplays().stream(), world.backups.jobsInCopies().stream())
-                .toList();
-        BiPredicate<OrderEvidence, String> excuses = excuses(world.backups, replays);
-        long share = world.plan.backlogLimit() / world.plan.shards();
-        for (Backups.Cut cut : world.backups.cuts()) {
-            failures.addAll(cut.of(world.clients.history(), world.providers.calls())
-                    .judgeUnfinished(terms(share), excuses(cut.earlier(), replays), world.story));
-        }
-        List<Exchange> withinReach =
-                history.stream().filter(exchange -> !isExcused(exchange)).toList();
-        if (withinReach.size() == history.size()) {
-            failures.addAll(evidence.judge(terms(share), excuses, world.story));
-        } else {
-            failures.addAll(evidence.judge(terms(Math.ceilDiv(share, 20)), excuses, world.story));
-            failures.addAll(new Evidence(withinReach, audit, evidence.calls()).earlyRefusals(terms(share)));
-        }
-    }
-
-    private BiPredicate<OrderEvidence, String> excuses(Backups backups, List<Exchange> replays) {
-        Leaders leaders = world.fleet.leaders();
-        Excuses forgottenReplays = new Excuses(backups, replays, leaders.takenLetters());
-        return (order, finding) -> forgottenReplays.covers(order, finding)
-                || (finding.endsWith("but no node has started since it was placed")
-                        && leaders.writtenDuringRestarts().contains(order.id()));
-    }
-
-    /** A refusal shows that the cluster holds a shard's share at least, unless what that shard has lent is out of its reach. */
-    private boolean isExcused(Exchange exchange) {
-        return world.plan.shards() > 1
-                && exchange.getProblem().equals("backlog_full")
-                && world.fleet.leaders().wasAShardLeaderless(exchange.getAnsweredMicros());
-    }
-
-    private Terms terms(long leastBacklog) {
-        return new Terms(
-                Duration.ZERO,
-                false,
-                world.plan.retryBudget(),
-                null,
-                new Terms.BacklogLimit(leastBacklog, 0),
-                world.fleet.lastStartMicros(),
-                replaysOfEverything,
-                List.of(world.providers.stock()));
+        return audit;
     }
 
     /** The counts that admit orders are kept apart from the orders, and so could drift. */

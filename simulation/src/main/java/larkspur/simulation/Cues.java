@@ -10,6 +10,8 @@ final class Cues {
     enum Moment {
         ACCEPTED_AN_ORDER,
         CALLED_A_PROVIDER,
+        /** A node has sent a provider a request while a shard was closed. */
+        CALLED_IN_A_RECOVERY,
         BEGAN_TO_LEAD,
         HEARD_OF_A_MOVE
     }

@@ -1,103 +1,79 @@
 package larkspur.simulation;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
+import larkspur.verify.checks.Finding;
 import larkspur.verify.checks.Findings;
 import larkspur.verify.checks.Judge;
 import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
 import larkspur.verify.evidence.CustomerEvidence;
-import larkspur.verify.evidence.OrderEvidence;
 
 /** What the clients were told and what the providers did, for the checks of {@code verify}. */
 record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) {
-    private static final Set<Promise> NEED_AN_AUDIT = Set.of(Promise.P1, Promise.P2, Promise.P8);
-
-    /** Returns the broken promises. The life of the first order that one names is added to the story. */
-    List<String> judge(Terms terms, BiPredicate<OrderEvidence, String> excuses, Story story) {
-        Map<String, String> owners = owners();
-        Judge judge = examine(terms, owners);
-        Findings findings = judge.conclude();
-        List<String> broken = unexcused(findings, findings.broken(), excuses, owners);
+    /** Every finding, and what the evidence reached, which is added to the story's counts. */
+    List<Finding> judge(Terms terms, Story story) {
+        List<Finding> found = new ArrayList<>();
+        Judge judge = examine(terms, found::add);
+        count(judge, judge.conclude(), story);
         if (!judge.census().byHand().isEmpty()) {
-            broken.add("Orders that nobody placed: " + judge.census().byHand());
+            found.add(new Finding(
+                    Promise.P18,
+                    null,
+                    "orders that nobody placed: " + judge.census().byHand()));
         }
-        count(judge, findings, story);
-        tellFirst(broken, owners, story);
-        return broken;
+        return found;
     }
 
-    /** The same for a run that a restore cut short, and that so has no audit. */
-    List<String> judgeUnfinished(Terms terms, BiPredicate<OrderEvidence, String> excuses, Story story) {
-        Map<String, String> owners = owners();
-        Findings findings = examine(terms, owners).conclude();
-        List<Promise> promises = findings.broken().stream()
-                .filter(promise -> !NEED_AN_AUDIT.contains(promise))
-                .toList();
-        List<String> broken = unexcused(findings, promises, excuses, owners);
-        tellFirst(broken, owners, story);
-        return broken.stream().map(finding -> "Before a restore, " + finding).toList();
+    /** The same for a history that a restore cut short, and that so has no audit. */
+    List<Finding> judgeUnfinished(Terms terms) {
+        return only(
+                terms, promise -> !Set.of(Promise.P1, Promise.P2, Promise.P8).contains(promise));
     }
 
-    private List<String> unexcused(
-            Findings findings,
-            List<Promise> promises,
-            BiPredicate<OrderEvidence, String> excuses,
-            Map<String, String> owners) {
-        List<String> broken = new ArrayList<>();
-        for (Promise promise : promises) {
-            findings.examples(promise).stream()
-                    .filter(finding -> !isExcused(finding, excuses, owners))
-                    .findFirst()
-                    .ifPresent(finding -> broken.add(promise + " (" + promise.title + "): " + finding));
+    /** Judges P8 for these refusals alone. */
+    List<Finding> judgeRefusals(Predicate<Exchange> refusals, Terms terms) {
+        Predicate<Exchange> isRefusal = exchange -> exchange.getProblem().equals("backlog_full");
+        if (history.stream().noneMatch(isRefusal.and(refusals))) {
+            return List.of();
         }
-        return broken;
+        return new Evidence(
+                        history.stream().filter(isRefusal.negate().or(refusals)).toList(), audit, calls)
+                .only(terms, Promise.P8::equals);
     }
 
-    private void tellFirst(List<String> broken, Map<String, String> owners, Story story) {
-        broken.stream()
-                .flatMap(text -> owners.keySet().stream().filter(text::contains))
+    /** The first finding of each promise, in words. */
+    static List<String> words(Stream<Finding> findings) {
+        Map<Promise, String> first = new EnumMap<>(Promise.class);
+        findings.forEach(finding -> first.putIfAbsent(
+                finding.promise(), finding.promise() + " (" + finding.promise().title + "): " + finding.text()));
+        return List.copyOf(first.values());
+    }
+
+    /** Adds the life of the first order that a failure names to the story. */
+    void tellFirst(List<String> failures, Story story) {
+        Set<String> orders = owners().keySet();
+        failures.stream()
+                .flatMap(text -> orders.stream().filter(text::contains))
                 .findFirst()
                 .ifPresent(order -> tell(order, story));
     }
 
-    /** Judges P8 alone, so the history may lack some refusals. */
-    List<String> earlyRefusals(Terms terms) {
-        return examine(terms, owners()).conclude().examples(Promise.P8).stream()
-                .limit(1)
-                .map(example -> "P8, while every shard had a leader: " + example)
-                .toList();
-    }
-
-    private boolean isExcused(String finding, BiPredicate<OrderEvidence, String> excuses, Map<String, String> owners) {
-        return owners.keySet().stream()
-                .filter(finding::contains)
-                .flatMap(id -> CustomerEvidence.of(
-                                owners.getOrDefault(id, ""),
-                                showing(id, history),
-                                showing(id, audit),
-                                calls.stream()
-                                        .filter(call -> call.getOrder().equals(id))
-                                        .toList())
-                        .orders()
-                        .stream()
-                        .filter(order -> order.id().equals(id)))
-                .anyMatch(order -> excuses.test(order, finding));
-    }
-
-    private static List<Exchange> showing(String id, List<Exchange> exchanges) {
-        return exchanges.stream()
-                .filter(exchange -> exchange.getOrdersList().stream()
-                        .anyMatch(order -> order.getId().equals(id)))
-                .toList();
+    private List<Finding> only(Terms terms, Predicate<Promise> promises) {
+        List<Finding> found = new ArrayList<>();
+        examine(terms, found::add).conclude();
+        found.removeIf(finding -> !promises.test(finding.promise()));
+        return found;
     }
 
     private Map<String, String> owners() {
@@ -111,13 +87,14 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
         return owners;
     }
 
-    private Judge examine(Terms terms, Map<String, String> owners) {
+    private Judge examine(Terms terms, Consumer<Finding> listener) {
+        Map<String, String> owners = owners();
         var histories = history.stream().collect(Collectors.groupingBy(Exchange::getCustomer));
         var ledgers =
                 calls.stream().collect(Collectors.groupingBy(call -> owners.getOrDefault(call.getOrder(), "nobody")));
         var audits = audit.stream().collect(Collectors.groupingBy(Exchange::getCustomer));
 
-        Judge judge = Judge.keepingEveryExample(terms);
+        Judge judge = Judge.reportingTo(listener, terms);
         Stream.of(histories.keySet(), audits.keySet(), ledgers.keySet())
                 .flatMap(Set::stream)
                 .distinct()
@@ -153,7 +130,7 @@ record Evidence(List<Exchange> history, List<Exchange> audit, List<Call> calls) 
                                         (call.getKey() + " " + call.getOf())
                                                 .replace(id, "…")
                                                 .strip(),
-                                        call.getResult()));
+                                        call.getResult() + " " + call.getReason() + " " + call.getPosition()));
             }
         }
         Stream.concat(history.stream(), audit.stream())

@@ -13,10 +13,12 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import larkspur.api.HttpApi;
 import larkspur.api.Keys;
 import larkspur.directory.Atlas;
 import larkspur.directory.MapFile;
+import larkspur.directory.RestoreCount;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Seat;
@@ -27,13 +29,13 @@ import larkspur.node.NodeSettings;
 import larkspur.node.Strain;
 import larkspur.platform.Loop;
 import larkspur.platform.Network;
-import larkspur.replication.GroupId;
 import larkspur.replication.Machine;
 import larkspur.replication.Stores;
 import larkspur.saga.transactions.Surroundings;
 import larkspur.simulators.Provider;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedDisk;
+import larkspur.testkit.SimulatedNetwork;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.testkit.Tap;
@@ -86,13 +88,14 @@ final class Fleet {
     private final SortedMap<Integer, Host> hosts = new TreeMap<>();
     private final Poison poison;
     private final Leaders leaders;
+    private final Closures closures;
     private ClusterSettings settings;
-    private long lastStartMicros;
 
     Fleet(
             Plan plan,
             Plant plant,
             Simulation simulation,
+            SimulatedNetwork network,
             Story story,
             Wire wire,
             Cues cues,
@@ -108,9 +111,13 @@ final class Fleet {
         this.providers = providers;
         this.settings = settings(plan, plan.backlogLimit(), KEY_WINDOW);
         this.poison = new Poison(new Dice(simulation.newRandom()));
-        this.leaders = new Leaders(plan, plant, poison, story, cues);
-        this.cluster =
-                new SimulatedCluster(simulation, simulation.network(), plan.storage(), this::planted, this::boot);
+        this.closures = new Closures(plan, story);
+        this.leaders = new Leaders(plan, plant, poison, story, cues, closures);
+        this.cluster = new SimulatedCluster(simulation, network, plan.storage(), this::planted, this::boot);
+    }
+
+    /** Starts the founders on empty disks. */
+    void found() {
         MapFile.found(cluster.disk(0), "simulated");
         for (int node = 0; node < plan.zones().size(); node++) {
             add(node, NodeSettings.founder(settings, node, plan.zones().get(node)), News.getDefaultInstance());
@@ -135,8 +142,34 @@ final class Fleet {
         return leaders;
     }
 
-    long lastStartMicros() {
-        return lastStartMicros;
+    Closures closures() {
+        return closures;
+    }
+
+    /** Starts a second cluster on copies of these nodes' disks. Its nodes reach each other, the providers and the archive. */
+    Fleet twinOn(SortedMap<Integer, SimulatedDisk> copies, boolean announced) {
+        Fleet twin = new Fleet(
+                plan,
+                plant,
+                simulation,
+                simulation.newNetwork(),
+                story.toldBy("twin"),
+                wire,
+                new Cues(simulation.loop()),
+                providers,
+                vaults);
+        twin.closures.giveCause();
+        copies.forEach((node, copy) -> twin.putBack(node, copy, announced));
+        copies.keySet().forEach(node -> twin.add(node, profile(node), host(node).welcome));
+        return twin;
+    }
+
+    /** Replaces the disk of a node that is down, and marks it as {@code larkspur restore} does if the restore is announced. */
+    void putBack(int node, SimulatedDisk copy, boolean announced) {
+        cluster.disk(node).restore(copy);
+        if (announced) {
+            RestoreCount.mark(cluster.disk(node));
+        }
     }
 
     /** Those that are up, or are to be started again. */
@@ -182,11 +215,6 @@ final class Fleet {
 
     boolean isReady(int node) {
         return isAlive(node) && replicas(node).stream().allMatch(Stores.ReplicaStatus::ready);
-    }
-
-    private boolean isReady(int node, GroupId group) {
-        return isAlive(node)
-                && replicas(node).stream().anyMatch(replica -> replica.id().equals(group) && replica.ready());
     }
 
     /** Starts a node for the first time. */
@@ -290,8 +318,6 @@ final class Fleet {
     private void boot(SimulatedProcess process, Stores stores) {
         int node = process.node();
         Host host = host(node);
-        lastStartMicros = story.micros();
-        leaders.noteStart(node, this::isReady);
         process.onHalt(halt -> haltIfGone(node, halt));
         Loop loop = plant.loop(node, process.loop());
         RandomGenerator random = simulation.newRandom();
@@ -316,8 +342,8 @@ final class Fleet {
                 new Surroundings(node, loop, process.ticker(), network, clock, random).with(poison),
                 leaders.watch(process, plant.stores(stores)),
                 cluster.disk(node),
-                List.of(client(process, Provider.PAYMENT)),
-                List.of(client(process, Provider.WAREHOUSE)),
+                clients(process, Provider.PAYMENT),
+                clients(process, Provider.WAREHOUSE),
                 // A real node's floor is above the rates here, so with it no order would be turned away.
                 new Strain(() -> host.overloaded, 1, () -> host.shortOfDisk, () -> host.shortOfDisk),
                 vaults.setup(node, loop),
@@ -354,13 +380,21 @@ final class Fleet {
         retire(node);
     }
 
-    private HttpClient client(SimulatedProcess process, Provider provider) {
-        HttpClient connection =
-                providers.throughProxy(provider, wire.connect(process.loop(), () -> providers.server(provider)));
+    private List<HttpClient> clients(SimulatedProcess process, Provider provider) {
+        return providers.servers(provider).stream()
+                .map(region -> client(process, provider, region))
+                .toList();
+    }
+
+    private HttpClient client(SimulatedProcess process, Provider provider, Wire.Server region) {
+        HttpClient connection = providers.throughProxy(provider, wire.connect(process.loop(), () -> region));
         return plant.providerClient(
                 (request, timeout, callback) -> {
                     connection.send(request, timeout, callback);
                     cues.happened(Cues.Moment.CALLED_A_PROVIDER, process.node());
+                    if (!closures.closedShards().isEmpty()) {
+                        cues.happened(Cues.Moment.CALLED_IN_A_RECOVERY, process.node());
+                    }
                 },
                 process.loop());
     }
@@ -377,13 +411,19 @@ final class Fleet {
                         .toList(),
                 plan.shards(),
                 plan.serviceNodes(),
-                List.of(URI.create("http://payment.invalid")),
-                List.of(URI.create("http://warehouse.invalid")),
+                addresses("payment", plan.regions().payment()),
+                addresses("warehouse", plan.regions().warehouse()),
                 Keys.of(STOREFRONT_KEY, OPERATOR_KEY),
                 backlogLimit,
                 plan.retryBudget(),
                 keyWindow,
                 plan.callTimeout(),
                 plan.repairAfter());
+    }
+
+    private static List<URI> addresses(String provider, int regions) {
+        return IntStream.range(0, regions)
+                .mapToObj(region -> URI.create("http://" + provider + region + ".invalid"))
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,13 +15,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import larkspur.directory.Directory;
 import larkspur.events.OrderRef;
-import larkspur.intake.v1.Job;
-import larkspur.intake.v1.JobBook;
 import larkspur.intake.v1.KeyRow;
-import larkspur.intake.v1.Verb;
 import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -31,8 +30,10 @@ import larkspur.rules.v1.OutageClock;
 import larkspur.saga.transactions.Slots;
 import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.TableByte;
+import larkspur.saga.v1.StoredFence;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.TappedStores;
+import org.jspecify.annotations.Nullable;
 
 /** The view from inside: the rows of each store, as its newest leader has them. */
 final class Leaders {
@@ -49,11 +50,11 @@ final class Leaders {
     private static final class Term implements Store.Leader {
         final int number;
         final SimulatedProcess process;
-        final SurvivingStore store;
+        final Store store;
         final Store.Leader service;
         boolean deposed;
 
-        Term(int number, SimulatedProcess process, SurvivingStore store, Store.Leader service) {
+        Term(int number, SimulatedProcess process, Store store, Store.Leader service) {
             this.number = number;
             this.process = process;
             this.store = store;
@@ -81,23 +82,28 @@ final class Leaders {
     private final Poison poison;
     private final Story story;
     private final Cues cues;
-    private final TakenLetters takenLetters;
+    private final Closures closures;
     private final Map<GroupId, Term> newest = new HashMap<>();
     private final Map<GroupId, Assignment> assignments = new HashMap<>();
     private final SortedSet<Long> leaderlessMicros = new TreeSet<>();
-    private final Set<String> writtenDuringRestarts = new HashSet<>();
+    private final Map<GroupId, IntConsumer> awaitedWrites = new HashMap<>();
 
-    Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues) {
+    Leaders(Plan plan, Plant plant, Poison poison, Story story, Cues cues, Closures closures) {
         this.poison = poison;
         this.plan = plan;
         this.plant = plant;
         this.story = story;
         this.cues = cues;
-        this.takenLetters = new TakenLetters(story);
+        this.closures = closures;
     }
 
-    TakenLetters takenLetters() {
-        return takenLetters;
+    /** Gives the task the group's leader as it next writes a row, before that write has left it. */
+    void onNextWrite(GroupId group, IntConsumer task) {
+        awaitedWrites.put(group, task);
+    }
+
+    void awaitNoWrite() {
+        awaitedWrites.clear();
     }
 
     /** The same stores, which now report each term that they serve. */
@@ -108,11 +114,11 @@ final class Leaders {
                 notice(process.node(), id, assignment);
                 stores.place(id, assignment, store -> {
                     int number = Objects.requireNonNull(stores.leadership(id)).term();
-                    SurvivingStore surviving = new SurvivingStore(store, writtenDuringRestarts);
-                    Store given = id.equals(Directory.GROUP)
-                            ? store
-                            : takenLetters.watch(poison.lace(plant.store(surviving, process.loop())));
-                    Term term = new Term(number, process, surviving, onLeading.apply(given));
+                    Store watched =
+                            closures.watch(id, announcingWrites(id, process.node(), store), () -> isNewest(id, number));
+                    Store given =
+                            id.equals(Directory.GROUP) ? store : poison.lace(plant.store(watched, process.loop()));
+                    Term term = new Term(number, process, store, onLeading.apply(given));
                     // A node that was frozen may begin to serve a term that is long over.
                     newest.merge(id, term, (known, _) -> known.number > number ? known : term);
                     story.tell(story.micros(), () -> "node " + process.node() + " leads " + id + " in term " + number);
@@ -143,30 +149,25 @@ final class Leaders {
         assignments.putIfAbsent(group, now);
     }
 
-    /** @param isReady whether another node's replica of a group is */
-    void noteStart(int node, BiPredicate<Integer, GroupId> isReady) {
-        newest.forEach((group, term) -> {
-            List<Integer> voters =
-                    Objects.requireNonNull(assignments.get(group)).recorded().getVotersList();
-            if (voters.contains(node)
-                    && 2
-                                    * voters.stream()
-                                            .filter(voter -> voter != node && isReady.test(voter, group))
-                                            .count()
-                            < voters.size()) {
-                term.store.noteRestart();
+    private boolean isNewest(GroupId group, int term) {
+        return !newest.containsKey(group) || newest.get(group).number <= term;
+    }
+
+    private Store announcingWrites(GroupId group, int node, Store store) {
+        return new SameStore(store) {
+            @Override
+            public void put(ByteString key, ByteString value) {
+                super.put(key, value);
+                if (!awaitedWrites.isEmpty() && awaitedWrites.containsKey(group)) {
+                    awaitedWrites.remove(group).accept(node);
+                }
             }
-        });
+        };
     }
 
-    /** The ids of the orders that a leader wrote after most of its group had restarted together, and never committed. */
-    Set<String> writtenDuringRestarts() {
-        return writtenDuringRestarts;
-    }
-
-    /** Terms go back when all nodes are restored from a copy. */
-    void forgetTerms() {
-        newest.clear();
+    /** Terms go back when nodes are restored from a copy. */
+    void forgetTerms(Collection<Integer> nodes) {
+        newest.values().removeIf(term -> nodes.contains(term.process.node()));
     }
 
     boolean leads(int node, GroupId group) {
@@ -178,14 +179,14 @@ final class Leaders {
     void noteLeaderlessShards() {
         for (int shard = 0; shard < plan.shards(); shard++) {
             Term term = newest.get(plan.groupOf("intake", shard));
-            if (term == null || !term.isServing()) {
+            if (term == null || !term.isServing() || closures.closedShards().contains(shard)) {
                 leaderlessMicros.add(story.micros());
             }
         }
     }
 
-    /** Whether some shard's intake had no leader at this time, or in the second before it. */
-    boolean wasAShardLeaderless(long micros) {
+    /** Whether some shard's intake was closed or had no leader at this time, or in the second before it. */
+    boolean wasAShardOutOfReach(long micros) {
         return !leaderlessMicros.subSet(micros - 1_000_000, micros).isEmpty();
     }
 
@@ -223,22 +224,6 @@ final class Leaders {
         });
     }
 
-    /** How many bulk replays some shard's leader is still working through. */
-    long runningReplays() {
-        return IntStream.range(0, plan.shards())
-                .mapToObj(shard -> newest.get(plan.groupOf("intake", shard)))
-                .filter(term -> term != null && term.isServing())
-                .map(term -> term.store.get(firstByte("intake", 'j')))
-                .filter(Objects::nonNull)
-                .flatMap(book -> Bytes.decode(JobBook.parser(), book).getEntriesList().stream())
-                .map(JobBook.Entry::getJob)
-                .filter(job ->
-                        job.getState() == Job.State.RUNNING && job.getSpec().getVerb() == Verb.REPLAY)
-                .map(job -> job.getSpec().getId())
-                .distinct()
-                .count();
-    }
-
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */
     List<String> leftIn(SortedMap<Character, String> tables) {
         List<String> left = new ArrayList<>();
@@ -267,6 +252,24 @@ final class Leaders {
             }
         }
         return left;
+    }
+
+    /** Names the groups that have no leader, are closed, or wait for a provider to take their fence. */
+    List<String> withoutFences() {
+        return IntStream.range(0, plan.shards())
+                .boxed()
+                .flatMap(shard -> Plan.SERVICES.stream().map(service -> plan.groupOf(service, shard)))
+                .distinct()
+                .filter(group -> !holdsItsFences(newest.get(group)))
+                .map(group -> group + " does not hold its fences")
+                .toList();
+    }
+
+    private static boolean holdsItsFences(@Nullable Term term) {
+        StoredFence fence = term == null || !term.isServing() ? null : Closures.fenceIn(term.store);
+        return fence != null
+                && fence.getClosedReason().isEmpty()
+                && fence.getClaimsList().stream().allMatch(StoredFence.Claim::getInstalled);
     }
 
     private static ByteString firstByte(String service, char table) {

@@ -7,7 +7,7 @@ import larkspur.platform.Loop;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** Operators who don't talk to each other, and replay and cancel while the faults go on. */
+/** Operators who don't talk to each other, and replay, cancel and dismiss while the faults go on. */
 final class Operators {
     static final String DEAD_LETTERS = "/v1/dead-letters?limit=100";
 
@@ -15,8 +15,7 @@ final class Operators {
     private final Dice dice;
     private final Story story;
     private final Clients clients;
-    private final Backups backups;
-    private final double cancelShare;
+    private final double givingUpShare;
     private final Duration longestRest;
     private boolean working = true;
 
@@ -25,8 +24,7 @@ final class Operators {
         this.dice = world.dice();
         this.story = world.story;
         this.clients = world.clients;
-        this.backups = world.backups;
-        this.cancelShare = dice.oneOf(0.0, 0.15, 0.5);
+        this.givingUpShare = dice.oneOf(0.0, 0.15, 0.5);
         this.longestRest = Duration.ofMillis(dice.oneOf(200, 1000, 5000));
     }
 
@@ -44,13 +42,11 @@ final class Operators {
     }
 
     /** A rule that throws only parks its event, and a replay may then hide the bug. So each letter must have a cause. */
-    static void requireExplained(JsonNode letter, Backups backups) {
+    static void requireExplained(JsonNode letter) {
         String error = letter.get("error").asString();
         boolean blamesTheRules =
                 letter.get("reason").asString().equals("processing_error") || error.contains("Exception");
-        boolean explained = error.contains("a drill")
-                || error.endsWith("was answered 400")
-                || (backups.hasRestored() && error.startsWith("the hold was voided after the copy"));
+        boolean explained = error.contains("a drill") || error.endsWith("was answered 400");
         if (blamesTheRules && !explained) {
             throw new AssertionError("No fault explains the dead letter " + letter);
         }
@@ -62,7 +58,7 @@ final class Operators {
             case 0 -> startJob();
             case 1 -> {
                 if (!orders.isEmpty()) {
-                    race(dice.pick(orders));
+                    race(dice.pick(orders), dice.oneOf("cancel", "cancel", "dismiss"));
                 }
             }
             default -> clients.operate("GET", DEAD_LETTERS, "", this::workThrough);
@@ -74,29 +70,38 @@ final class Operators {
             return;
         }
         for (JsonNode letter : page.get("dead_letters")) {
-            requireExplained(letter, backups);
+            requireExplained(letter);
             story.count(
                     "dead letters seen: " + letter.get("service").asString() + " "
                             + letter.get("reason").asString()
                             + (letter.get("error").asString().startsWith("not tried") ? ", behind a closed gate" : ""),
                     1);
             if (dice.chance(0.4)) {
-                race(SeenOrder.newBuilder()
-                        .setCustomer(letter.get("customer").asString())
-                        .setId(letter.get("order").asString())
-                        .build());
+                race(
+                        orderOf(letter),
+                        letter.get("reason").asString().equals("provider_refused") ? "dismiss" : "cancel");
             }
         }
     }
 
-    private void race(SeenOrder order) {
+    static SeenOrder orderOf(JsonNode letter) {
+        return SeenOrder.newBuilder()
+                .setCustomer(letter.get("customer").asString())
+                .setId(letter.get("order").asString())
+                .build();
+    }
+
+    /** Each of a few operators either replays the order or gives it up with this verb. */
+    private void race(SeenOrder order, String givingUp) {
         for (int request = dice.between(1, 3); request > 0; request--) {
-            later(() -> clients.intervene(dice.chance(cancelShare) ? "cancel" : "replay", order));
+            later(() -> clients.intervene(dice.chance(givingUpShare) ? givingUp : "replay", order));
         }
     }
 
     private void startJob() {
-        String path = dice.chance(cancelShare) ? "/v1/cancellations" : "/v1/replays";
+        String path = dice.chance(givingUpShare)
+                ? dice.oneOf("/v1/cancellations", "/v1/cancellations", "/v1/dismissals")
+                : "/v1/replays";
         String filter = dice.chance(0.6) ? "{}" : "{\"service\":\"" + dice.pick(Plan.SERVICES) + "\"}";
         story.tell("an operator posts " + filter + " to " + path);
         clients.operate("POST", path, filter, job -> {

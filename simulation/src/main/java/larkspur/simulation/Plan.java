@@ -1,14 +1,17 @@
 package larkspur.simulation;
 
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import larkspur.replication.GroupId;
 import larkspur.replication.Limits;
+import larkspur.simulators.Provider;
 
 /**
  * What is fixed for a whole run. Each seed gets only some kinds of fault, because a run with all of them rarely stays up long
@@ -22,6 +25,7 @@ record Plan(
         Duration repairAfter,
         int shards,
         Map<String, List<Integer>> serviceNodes,
+        Regions regions,
         long backlogLimit,
         Duration retryBudget,
         Duration callTimeout,
@@ -30,6 +34,15 @@ record Plan(
         int orders,
         Duration storm,
         List<Fault> faults) {
+
+    /** How many regions each provider has. */
+    record Regions(int payment, int warehouse) {
+        static final Regions ONE = new Regions(1, 1);
+
+        int of(Provider provider) {
+            return provider == Provider.PAYMENT ? payment : warehouse;
+        }
+    }
 
     /** By number. */
     static final List<String> SERVICES = List.of("payment", "stock", "shipping", "intake");
@@ -54,6 +67,7 @@ record Plan(
                 Duration.ofSeconds(dice.oneOf(4, 4, 6, 60)),
                 shards,
                 dice.chance(0.5) ? Map.of() : servicesApart(nodes, dice),
+                dice.chance(0.75) ? Regions.ONE : new Regions(dice.between(1, 3), dice.between(1, 3)),
                 (long) shards * dice.oneOf(3, 20, 1000, 1000),
                 Duration.ofSeconds(dice.oneOf(1, 1, 2, 4, 900)),
                 Duration.ofMillis(dice.oneOf(300, 1000, 3000, 10_000)),
@@ -80,6 +94,7 @@ record Plan(
                 Duration.ofMinutes(1),
                 shards,
                 Map.of(),
+                Regions.ONE,
                 backlogLimit,
                 retryBudget,
                 callTimeout,
@@ -104,6 +119,7 @@ record Plan(
                 repairAfter,
                 shards,
                 servicesApart,
+                regions,
                 backlogLimit,
                 retryBudget,
                 callTimeout,
@@ -112,6 +128,36 @@ record Plan(
                 orders,
                 storm,
                 kinds);
+    }
+
+    Plan with(Regions several) {
+        return new Plan(
+                zones,
+                repairAfter,
+                shards,
+                serviceNodes,
+                several,
+                backlogLimit,
+                retryBudget,
+                callTimeout,
+                storage,
+                customers,
+                orders,
+                storm,
+                faults);
+    }
+
+    List<Integer> nodesOf(String service) {
+        return serviceNodes.getOrDefault(service, founders());
+    }
+
+    /** A service whose nodes run no other, and so can be restored without them. */
+    Optional<String> serviceOnNodesOfItsOwn() {
+        return SERVICES.stream()
+                .filter(service -> SERVICES.stream()
+                        .allMatch(other ->
+                                other.equals(service) || Collections.disjoint(nodesOf(other), nodesOf(service))))
+                .findFirst();
     }
 
     GroupId groupOf(String service, int shard) {
@@ -124,13 +170,14 @@ record Plan(
 
     @Override
     public String toString() {
-        return "%d nodes in zones %s, repair after %d s, %d shards, services %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
+        return "%d nodes in zones %s, repair after %d s, %d shards, services %s, %s, backlog limit %d, retry budget %d s, call time-out %d ms, log of %d KiB, %d orders in %d s"
                 .formatted(
                         zones.size(),
                         zones,
                         repairAfter.toSeconds(),
                         shards,
                         serviceNodes.isEmpty() ? "together" : new TreeMap<>(serviceNodes),
+                        regions,
                         backlogLimit,
                         retryBudget.toSeconds(),
                         callTimeout.toMillis(),
@@ -141,6 +188,12 @@ record Plan(
 
     private static Map<String, List<Integer>> servicesApart(int nodes, Dice dice) {
         Map<String, List<Integer>> placed = new TreeMap<>();
+        if (nodes >= 2 * Layout.COPIES && dice.chance(0.4)) {
+            String alone = dice.pick(SERVICES);
+            SERVICES.forEach(
+                    service -> placed.put(service, service.equals(alone) ? List.of(3, 4, 5) : List.of(0, 1, 2)));
+            return placed;
+        }
         SERVICES.forEach(
                 service -> placed.put(service, dice.shuffled(numbers(nodes)).subList(0, 3)));
         // Some share a group, and the others have their own.

@@ -39,7 +39,7 @@ final class Providers {
     private final Simulation simulation;
     private final Story story;
     private final Dice dice;
-    private final Map<Provider, Wire.Server> servers = new EnumMap<>(Provider.class);
+    private final Map<Provider, List<Wire.Server>> servers = new EnumMap<>(Provider.class);
 
     /** The controls have a wire of their own, which no fault touches. */
     private final Wire controls;
@@ -50,23 +50,25 @@ final class Providers {
     private Set<String> invalidPaths = Set.of();
     private boolean decliningEveryCard;
 
-    Providers(Simulation simulation, Story story) {
+    Providers(Simulation simulation, Story story, Plan.Regions regions) {
         this.simulation = simulation;
         this.story = story;
         this.dice = new Dice(simulation.newRandom());
         this.controls = new Wire(simulation.loop(), dice);
         controls.set(Wire.Conditions.INSTANT);
         for (Provider provider : Provider.values()) {
-            Simulator simulator =
-                    new Simulator(provider, new MemoryStore(), simulation.loop(), story::now, simulation.newRandom());
-            servers.put(provider, new Wire.Server(simulation.loop(), simulator, () -> true, this::dated));
+            servers.put(
+                    provider,
+                    Stream.generate(() -> start(provider))
+                            .limit(regions.of(provider))
+                            .toList());
         }
     }
 
     static List<String> operationsOf(Provider provider) {
         return switch (provider) {
-            case PAYMENT -> List.of("authorize", "capture", "void", "lookup");
-            case WAREHOUSE -> List.of("reserve", "release", "book", "unbook", "lookup");
+            case PAYMENT -> List.of("authorize", "capture", "void", "lookup", "fence", "fences", "calls");
+            case WAREHOUSE -> List.of("reserve", "release", "book", "unbook", "lookup", "fence", "fences", "calls");
         };
     }
 
@@ -81,13 +83,16 @@ final class Providers {
             put(
                     provider,
                     "settings",
-                    "{'latency_ms':{%s},'key_lifetime_s':%s,'hold_lifetime_s':%d}"
+                    "{'latency_ms':{%s},'key_lifetime_s':%s,'hold_lifetime_s':%d,'page_size':%d}"
                             .formatted(
                                     latencies,
                                     dice.oneOf("0.05", "1", "86400"),
-                                    dice.oneOf(shortHoldSeconds, 604_800L)));
+                                    dice.oneOf(shortHoldSeconds, 604_800L),
+                                    dice.oneOf(1, 3, 20, 500)));
         }
-        put(Provider.WAREHOUSE, "stock/" + SCARCE_SKU, "{'units':" + dice.between(0, 12) + "}");
+        // These regions don't share their stock as a real warehouse's do, so each would sell all of it.
+        int units = servers(Provider.WAREHOUSE).size() == 1 ? dice.between(0, 12) : 0;
+        put(Provider.WAREHOUSE, "stock/" + SCARCE_SKU, "{'units':" + units + "}");
     }
 
     /** A latency's tail can pass a short call time-out, and a provider that times out is not a healthy one. */
@@ -97,15 +102,38 @@ final class Providers {
         }
     }
 
-    Wire.Server server(Provider provider) {
+    /** Whether the provider stored the call's position, and so can tell a recovery of it. */
+    static boolean wasHeard(Call call) {
+        return !call.getPosition().isEmpty();
+    }
+
+    /** One for each region. */
+    List<Wire.Server> servers(Provider provider) {
         return Objects.requireNonNull(servers.get(provider));
     }
 
-    /** Sets a control. The JSON is written with single quotes. */
+    /** As when the region's adapter has been restored, and its rows rebuilt from the provider's records. */
+    void loseFences(Provider provider, int region) {
+        story.tell(provider + " loses its fences in region " + region);
+        send(
+                servers(provider).get(region),
+                HttpRequest.of("DELETE", "/sim/fences", Headers.NONE, new byte[0]),
+                _ -> {});
+    }
+
+    /** Its list of calls can no longer reach back beyond now. */
+    void deleteOldCalls(Provider provider) {
+        servers(provider)
+                .forEach(server ->
+                        send(server, HttpRequest.of("DELETE", "/sim/positions", Headers.NONE, new byte[0]), _ -> {}));
+    }
+
+    /** Sets a control in every region. The JSON is written with single quotes. */
     void put(Provider provider, String control, String json) {
         story.tell(provider + " gets " + control + " " + json);
         byte[] body = json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
-        send(provider, HttpRequest.of("PUT", "/sim/" + control, Headers.NONE, body), _ -> {});
+        servers(provider)
+                .forEach(server -> send(server, HttpRequest.of("PUT", "/sim/" + control, Headers.NONE, body), _ -> {}));
     }
 
     /** A broken proxy drops some calls' keys, which is how a sound request comes to be answered 400. */
@@ -164,16 +192,17 @@ final class Providers {
                     request.method(), request.target(), request.headers(), body.getBytes(StandardCharsets.UTF_8));
         }
         return invalidPaths.contains(request.path()) || (losingKeys.contains(provider) && dice.chance(0.5))
-                ? HttpRequest.of(request.method(), request.target(), Headers.NONE, request.body())
+                ? HttpRequest.of(request.method(), request.target(), withoutKey(request.headers()), request.body())
                 : request;
     }
 
     /** Both ledgers. It runs the simulation while it waits. */
     List<Call> calls() {
         List<Call> calls = new ArrayList<>();
-        for (Provider provider : Provider.values()) {
+        for (Wire.Server server :
+                servers.values().stream().flatMap(List::stream).toList()) {
             try {
-                calls.addAll(CallStream.parse(fetch(provider, "own/calls").body()));
+                calls.addAll(CallStream.parse(fetch(server, "own/calls").body()));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -186,8 +215,15 @@ final class Providers {
         return calls;
     }
 
-    List<StockSetting> stock() {
-        return get(Provider.WAREHOUSE, "stock-ledger").stream()
+    /** By region. */
+    List<List<StockSetting>> stock() {
+        return servers(Provider.WAREHOUSE).stream().map(this::stock).toList();
+    }
+
+    private List<StockSetting> stock(Wire.Server warehouse) {
+        return fetch(warehouse, "stock-ledger")
+                .text()
+                .lines()
                 .map(JsonMapper.shared()::readTree)
                 .map(line -> new StockSetting(
                         line.get("seq").asLong(),
@@ -197,7 +233,25 @@ final class Providers {
     }
 
     List<String> get(Provider provider, String control) {
-        return fetch(provider, control).text().lines().toList();
+        return servers(provider).stream()
+                .flatMap(server -> fetch(server, control).text().lines())
+                .toList();
+    }
+
+    private Wire.Server start(Provider provider) {
+        Simulator simulator =
+                new Simulator(provider, new MemoryStore(), simulation.loop(), story::now, simulation.newRandom());
+        return new Wire.Server(simulation.loop(), simulator, () -> true, this::dated);
+    }
+
+    private static Headers withoutKey(Headers headers) {
+        Headers kept = Headers.NONE;
+        for (int index = 0; index < headers.size(); index++) {
+            if (!headers.name(index).equals("idempotency-key")) {
+                kept = kept.with(headers.name(index), headers.value(index));
+            }
+        }
+        return kept;
     }
 
     private HttpResponse dated(HttpResponse response) {
@@ -205,17 +259,17 @@ final class Providers {
                 "date", DateTimeFormatter.RFC_1123_DATE_TIME.format(story.now().atOffset(ZoneOffset.UTC)));
     }
 
-    private HttpResponse fetch(Provider provider, String control) {
+    private HttpResponse fetch(Wire.Server server, String control) {
         List<HttpResponse> answer = new ArrayList<>();
-        send(provider, HttpRequest.get("/sim/" + control, Headers.NONE), answer::add);
+        send(server, HttpRequest.get("/sim/" + control, Headers.NONE), answer::add);
         simulation.runUntil(() -> !answer.isEmpty(), PATIENCE);
         return answer.getFirst();
     }
 
-    private void send(Provider provider, HttpRequest request, Consumer<HttpResponse> then) {
-        controls.connect(simulation.loop(), () -> server(provider)).send(request, PATIENCE, result -> {
+    private void send(Wire.Server server, HttpRequest request, Consumer<HttpResponse> then) {
+        controls.connect(simulation.loop(), () -> server).send(request, PATIENCE, result -> {
             if (!(result instanceof HttpResponse response) || response.status() != 200) {
-                throw new AssertionError("The " + provider + " simulator refused " + request.path());
+                throw new AssertionError("A simulator refused " + request.path());
             }
             then.accept(response);
         });

@@ -29,6 +29,7 @@ final class Shoppers {
     private final Dice dice;
     private final Clients clients;
     private final Map<String, Integer> keysUsed = new HashMap<>();
+    private final List<Exchange.Builder> orders = new ArrayList<>();
     private int baskets;
     private long walks;
     private boolean placing = true;
@@ -56,6 +57,18 @@ final class Shoppers {
                 loop.schedule(at.plus(dice.upTo(spread)), this::arrive);
             }
             left -= burst;
+        }
+    }
+
+    /** Within this time, shoppers send half of all their orders again, and place a few new ones. */
+    void comeBack(Duration time) {
+        for (Exchange.Builder order : orders) {
+            if (dice.chance(0.5)) {
+                loop.schedule(dice.upTo(time), () -> place(order, 0));
+            }
+        }
+        for (int order = plan.orders() / 5; order > 0; order--) {
+            loop.schedule(dice.upTo(time), this::arrive);
         }
     }
 
@@ -103,6 +116,7 @@ final class Shoppers {
                 place.getContentsBuilder().addLines(line(sku));
             }
         }
+        orders.add(order);
         place(order, 0);
         if (dice.chance(0.25)) {
             Exchange.Builder again = dice.chance(0.8)

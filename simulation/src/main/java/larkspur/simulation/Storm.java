@@ -27,6 +27,11 @@ final class Storm {
     private static final List<String> PROVIDER_FAULTS =
             List.of("refuse", "hang", "reset", "lose_reply", "late", "saved_error", "garbage", "slow");
 
+    private static final List<Cues.Moment> MOMENTS = List.of(
+            Cues.Moment.ACCEPTED_AN_ORDER,
+            Cues.Moment.CALLED_A_PROVIDER,
+            Cues.Moment.BEGAN_TO_LEAD,
+            Cues.Moment.HEARD_OF_A_MOVE);
     private static final int MOST_NODES = 10;
 
     private final Plan plan;
@@ -118,7 +123,7 @@ final class Storm {
         if (dice.chance(0.5)) {
             play(fault, anyNode());
         } else {
-            cues.onNext(dice.oneOf(Cues.Moment.values()), node -> play(fault, node));
+            cues.onNext(dice.pick(MOMENTS), node -> play(fault, node));
         }
     }
 

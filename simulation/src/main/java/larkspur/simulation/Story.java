@@ -19,11 +19,24 @@ final class Story {
     private record Line(long micros, Supplier<String> text) {}
 
     private final Loop loop;
-    private final List<Line> lines = new ArrayList<>();
-    private final SortedMap<String, Long> counts = new TreeMap<>();
+    private final String prefix;
+    private final List<Line> lines;
+    private final SortedMap<String, Long> counts;
 
     Story(Loop loop) {
+        this(loop, "", new ArrayList<>(), new TreeMap<>());
+    }
+
+    private Story(Loop loop, String prefix, List<Line> lines, SortedMap<String, Long> counts) {
         this.loop = loop;
+        this.prefix = prefix;
+        this.lines = lines;
+        this.counts = counts;
+    }
+
+    /** The same story, for a teller whose lines need to be told apart. */
+    Story toldBy(String teller) {
+        return new Story(loop, teller + ": ", lines, counts);
     }
 
     Instant now() {
@@ -39,7 +52,7 @@ final class Story {
     }
 
     void tell(long micros, Supplier<String> text) {
-        lines.add(new Line(micros, text));
+        lines.add(new Line(micros, () -> prefix + text.get()));
     }
 
     /** Tallies something that happened, so that a sweep can show what its seeds reached. */

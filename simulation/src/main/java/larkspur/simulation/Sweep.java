@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 /** Runs a range of seeds on several threads. */
 @Command(name = "simulation/run", mixinStandardHelpOptions = true, description = "Run seeds of the simulation.")
 public final class Sweep implements Callable<Integer> {
-    private static final int LONGEST_SUMMARY = 240;
+    private static final int LONGEST_SUMMARY = 600;
 
     @Spec
     CommandSpec spec;

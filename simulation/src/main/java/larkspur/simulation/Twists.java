@@ -9,22 +9,31 @@ import java.util.SplittableRandom;
 import larkspur.simulators.Provider;
 
 /**
- * What some seeds get besides their plan's faults: holds that last seconds, a replay while payment is down, and a restore or a
- * restart of all nodes. The draws have a stream of their own, so that they leave the other seeds' runs alone.
+ * What some seeds get besides their plan's faults: holds that last seconds, a replay while payment is down, a power cut at
+ * rest, and one of the {@link Rollbacks}. The draws have a stream of their own, so that they leave the other seeds' runs alone.
  */
 final class Twists {
     /** A copy has the disks of the nodes that were members then, and the caretaker's wishes are not in it. */
     private static final Set<Fault> CHANGING_MEMBERS = Set.of(Fault.JOIN, Fault.DRAIN, Fault.DESTROYED_NODE);
 
-    private final long seed;
+    /** What only {@code recover} mends. */
+    private enum Mishap {
+        NONE,
+        RESTORE,
+        TWIN,
+        LOST_FENCES
+    }
+
     private final World world;
     private final Dice dice;
     private final List<Backups.Copy> copies = new ArrayList<>();
+    private final Rollbacks rollbacks;
+    private long twinEndsNanos;
 
     private Twists(long seed, World world) {
-        this.seed = seed;
         this.world = world;
         this.dice = new Dice(new SplittableRandom(Long.reverse(seed) + 1));
+        this.rollbacks = new Rollbacks(world, dice);
     }
 
     /** Plays the plan's storm, with the twists that this seed draws. */
@@ -41,44 +50,76 @@ final class Twists {
             // After the run's settings, which arrive first.
             world.simulation.loop().schedule(Duration.ofMillis(1), () -> setHoldLifetime(dice.oneOf(4, 8, 20)));
         }
-        if (dice.chance(0.6) && Collections.disjoint(faults, CHANGING_MEMBERS)) {
-            world.simulation.loop().schedule(dice.upTo(world.plan.storm()), () -> copies.add(world.backups.take()));
+        Mishap mishap = Collections.disjoint(faults, CHANGING_MEMBERS)
+                ? dice.oneOf(Mishap.NONE, Mishap.RESTORE, Mishap.RESTORE, Mishap.RESTORE, Mishap.TWIN)
+                : dice.chance(0.1) ? Mishap.LOST_FENCES : Mishap.NONE;
+        boolean copiesInARenewal = shortHolds && mishap == Mishap.RESTORE && dice.chance(0.3);
+        if (!copiesInARenewal) {
+            world.simulation.loop().schedule(dice.upTo(world.plan.storm()), () -> begin(mishap));
         }
         Run.weather(world);
-        // Another stream again, so that a seed has the twists that it had before these were added.
-        Dice later = new Dice(new SplittableRandom(Long.reverse(seed) + 2));
-        world.restartsAtRest = later.chance(0.5);
-        if (shortHolds && later.chance(0.6)) {
-            interruptRenewals(later, Collections.disjoint(faults, CHANGING_MEMBERS) && copies.isEmpty());
+        world.fleet.leaders().awaitNoWrite();
+        world.restartsAtRest = dice.chance(0.5);
+        if (copiesInARenewal || (shortHolds && dice.chance(0.6))) {
+            interruptRenewals(copiesInARenewal);
         }
-        for (Backups.Copy copy : copies) {
-            for (int restores = dice.oneOf(1, 1, 2); restores > 0; restores--) {
-                restore(copy);
-            }
-        }
+        end(mishap);
         if (shortHolds) {
             setHoldLifetime(0);
         }
     }
 
+    private void begin(Mishap mishap) {
+        switch (mishap) {
+            case NONE -> {}
+            case RESTORE -> {
+                if (dice.chance(0.3)) {
+                    rollbacks.copyADroppedWrite(copies::add);
+                } else {
+                    copies.add(world.backups.take());
+                }
+            }
+            case TWIN ->
+                twinEndsNanos = world.simulation.loop().nanoTime()
+                        + rollbacks.runTwin(world.backups.take()).toNanos();
+            case LOST_FENCES -> rollbacks.loseFences();
+        }
+    }
+
+    private void end(Mishap mishap) {
+        switch (mishap) {
+            case NONE -> {}
+            case RESTORE -> {
+                world.simulation.runFor(Rollbacks.LONGEST_CUT);
+                copies.forEach(rollbacks::restore);
+            }
+            case TWIN -> {
+                world.simulation.runFor(Duration.ofNanos(
+                        Math.max(0, twinEndsNanos - world.simulation.loop().nanoTime())));
+                rollbacks.restartAfterTwin();
+            }
+            case LOST_FENCES -> rollbacks.recoverLostFences();
+        }
+    }
+
     /** Replays all that is parked while payment fails at some stage of a renewal, and perhaps takes the copy there. */
-    private void interruptRenewals(Dice later, boolean mayCopy) {
+    private void interruptRenewals(boolean copying) {
         world.story.count("replays while payment was down", 1);
-        world.simulation.runFor(later.millis(1000, 20_000));
-        String fault = later.oneOf("refuse", "lose_reply");
-        String operation = later.oneOf("void", "authorize", "capture");
+        world.simulation.runFor(dice.millis(1000, 20_000));
+        String fault = dice.oneOf("refuse", "lose_reply");
+        String operation = dice.oneOf("void", "authorize", "capture");
         world.providers.put(
                 Provider.PAYMENT,
                 "faults",
                 "[{'fault':'%s','operation':'%s'},{'fault':'refuse','operation':'%s'}]"
-                        .formatted(fault, operation, later.oneOf("lookup", operation)));
+                        .formatted(fault, operation, dice.oneOf("lookup", operation)));
         replayEverything();
-        world.simulation.runFor(later.millis(100, 15_000));
-        if (mayCopy && later.chance(0.6)) {
+        world.simulation.runFor(dice.millis(100, 15_000));
+        if (copying) {
             copies.add(world.backups.take());
         }
         world.providers.put(Provider.PAYMENT, "faults", "[]");
-        if (later.chance(0.5)) {
+        if (dice.chance(0.5)) {
             replayEverything();
         }
     }
@@ -86,16 +127,6 @@ final class Twists {
     private void replayEverything() {
         world.story.tell("an operator replays everything");
         world.clients.operate("POST", "/v1/replays", "{}", _ -> {});
-    }
-
-    /** Half of the time the cluster has to reconcile its orders in another storm. */
-    private void restore(Backups.Copy copy) {
-        world.simulation.runFor(dice.millis(1, 20_000));
-        world.backups.restore(copy);
-        if (dice.chance(0.5)) {
-            // The copy may have caught a node that was still making a lost disk good, so no other may be lost.
-            Run.storm(world, new Storm(world, LostDisks.none(world.fleet)), dice.millis(1000, 15_000));
-        }
     }
 
     /** A lifetime of 0 is the simulator's default, a week. */

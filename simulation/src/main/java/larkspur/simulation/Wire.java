@@ -45,7 +45,10 @@ final class Wire {
         static final Conditions ROUGH = new Conditions(Duration.ofMillis(80), 0.08, 0.1);
     }
 
-    private static final Duration LONGEST_STRAGGLE = Duration.ofSeconds(12);
+    static final Duration LONGEST_STRAGGLE = Duration.ofSeconds(12);
+
+    /** How long after it was sent a request can arrive: a paused node holds it, and then it straggles. */
+    static final long LATEST_ARRIVAL_MICROS = 30_000_000;
 
     private final Loop outside;
     private final Dice dice;

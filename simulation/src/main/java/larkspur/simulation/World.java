@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One run's cluster and everything around it. A seed and a plan decide all that happens in it. */
 final class World {
+    private static final Duration LONGEST_RECOVERY = Duration.ofMinutes(3);
+
     final Plan plan;
     final Simulation simulation;
     final Story story;
@@ -21,8 +23,9 @@ final class World {
     final Caretaker caretaker;
     final Clients clients;
     final Shoppers shoppers;
+    final Recoveries recoveries;
 
-    /** Whether all nodes restart once more before the closing replay. */
+    /** Whether all nodes lose power once more before the closing replay. */
     boolean restartsAtRest;
 
     World(long seed, Plan plan, Plant plant) {
@@ -31,13 +34,15 @@ final class World {
         story = new Story(simulation.loop());
         cues = new Cues(simulation.loop());
         wire = new Wire(simulation.loop(), dice());
-        providers = new Providers(simulation, story);
+        providers = new Providers(simulation, story, plan.regions());
         vaults = new Vaults(plan, plant, story, dice());
-        fleet = new Fleet(plan, plant, simulation, story, wire, cues, providers, vaults);
-        backups = new Backups(simulation, story, fleet);
+        fleet = new Fleet(plan, plant, simulation, simulation.network(), story, wire, cues, providers, vaults);
+        fleet.found();
+        backups = new Backups(this);
         caretaker = new Caretaker(simulation.loop(), dice(), story, fleet);
         clients = new Clients(simulation, story, wire, cues, fleet, plan.shards());
         shoppers = new Shoppers(plan, simulation.loop(), dice(), clients);
+        recoveries = new Recoveries(this, fleet);
     }
 
     Dice dice() {
@@ -56,5 +61,18 @@ final class World {
             }
         }
         throw new AssertionError("A healthy cluster did not answer " + what);
+    }
+
+    /** Until every shard has either all its fences, or has closed and been recovered. */
+    void awaitRecovery() {
+        for (long seconds = 0;
+                recoveries.isBusy() || !fleet.leaders().withoutFences().isEmpty();
+                seconds++) {
+            if (seconds > LONGEST_RECOVERY.toSeconds()) {
+                throw new AssertionError(
+                        "The recovery never ended: " + fleet.leaders().withoutFences());
+            }
+            simulation.runFor(Duration.ofSeconds(1));
+        }
     }
 }

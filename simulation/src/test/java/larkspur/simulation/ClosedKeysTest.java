@@ -16,9 +16,8 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A look-up doesn't list closed keys, so after a restore a step sends those again. */
+/** A recovery sends no key that was closed since the copy, so a provider that blocks a key has failed like any other. */
 class ClosedKeysTest {
     private static final int MANY = 40;
 
@@ -28,7 +27,7 @@ class ClosedKeysTest {
     }
 
     @Test
-    void alsoAfterARestartOfAllNodes() {
+    void aProviderThatBlocksEveryKeyIsBackedOffFromAfterARestart() {
         assertThat(callsUntilStuck(shop -> {
                     restart(shop);
                     return shop.place(1);
@@ -37,33 +36,18 @@ class ClosedKeysTest {
     }
 
     @Test
-    void aNewOrderShowsThatAnOldOnesKeysAreBlockedWithoutCause() {
-        assertThat(callsUntilStuck(shop -> {
-                    List<Exchange> old = waitThroughARestart(shop, 1);
-                    shop.place(1);
-                    shop.heal();
-                    return old;
-                }))
-                .isLessThan(30);
-    }
-
-    /** One of them tries all the keys that a restore may have forgotten, and the others back off meanwhile. */
-    @Test
-    void soDoesTheFirstOfManyOldOnes() {
+    void manyOrdersFromBeforeARestartBackOffFromBlockedKeys() {
         assertThat(callsUntilStuck(shop -> {
                     List<Exchange> old = waitThroughARestart(shop, MANY);
                     shop.heal();
                     shop.idle(400);
                     return old;
                 }))
-                .isLessThan(256 + MANY * 20);
+                .isLessThan(MANY * 15);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restore may have forgotten the closing of those keys",
-            withExceptions = AssertionError.class)
-    void anOldOrderAloneIsBackedOffToo() {
+    void oneOrderFromBeforeARestartBacksOffFromBlockedKeys() {
         assertThat(callsUntilStuck(shop -> {
                     List<Exchange> old = waitThroughARestart(shop, 1);
                     shop.heal();
@@ -138,7 +122,7 @@ class ClosedKeysTest {
 
             assertThat(shop.world.providers.calls())
                     .filteredOn(call -> call.getResult().equals("blocked"))
-                    .hasSizeGreaterThan(5);
+                    .isEmpty();
             assertThat(shop.read(orders)).extracting(SeenOrder::getCharge).containsOnly("charged");
         });
     }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The feed against a stand-in for Kafka. {@code -Dfeed.seeds=N} runs more storms. */
@@ -183,23 +182,19 @@ class FeedTest {
     }
 
     @Test
-    void soItDoesIfTheTopicWasMadeAgainAfterTheBackup() {
-        hearsAfterARestore(topic -> {
-            topic.makeAgain();
-            topic.allowsJumps = true;
-        });
+    void aConsumerHearsAfterARestoreThoughTheTopicWasMadeAgain() {
+        hearsAfterARestore(Topic::makeAgain);
     }
 
     @Test
-    void soItDoesIfTheNodesHadNotReachedKafkaByTheBackup() {
-        hearsAfterARestoreWithNoBookmark((_, _) -> {});
+    void aConsumerHearsAfterARestoreThoughTheNodesHadNotReachedKafkaByTheBackup() {
+        hearsAfterABackupFromBeforeKafka((_, _) -> {});
     }
 
     @Test
-    void soItDoesIfTheTopicWasThenMadeAgainAndTheShopWentOn() {
-        hearsAfterARestoreWithNoBookmark((shop, topic) -> {
+    void aConsumerHearsAfterAnEarlyBackupThoughTheTopicWasMadeAgainAndTheShopWentOn() {
+        hearsAfterABackupFromBeforeKafka((shop, topic) -> {
             topic.makeAgain();
-            topic.allowsJumps = true;
             shop.idle(10);
             shop.sell(1);
             shop.idle(2);
@@ -207,12 +202,8 @@ class FeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the empty topic looks as after a plain restart", withExceptions = AssertionError.class)
-    void soItDoesIfTheTopicWasThenMadeAgain() {
-        hearsAfterARestoreWithNoBookmark((_, topic) -> {
-            topic.makeAgain();
-            topic.allowsJumps = true;
-        });
+    void aConsumerHearsAfterAnEarlyBackupThoughTheTopicWasMadeAgain() {
+        hearsAfterABackupFromBeforeKafka((_, topic) -> topic.makeAgain());
     }
 
     @Test
@@ -223,7 +214,7 @@ class FeedTest {
             topic.standIn(shop.world);
             shop.fail("refuse authorize");
             shop.place(1);
-            shop.world.backups.restore(shop.world.backups.take(), shop::heal);
+            shop.cutPower(shop::heal);
             topic.failingShare = 0;
             shop.awaitNodes();
 
@@ -231,7 +222,7 @@ class FeedTest {
         });
     }
 
-    private static void hearsAfterARestoreWithNoBookmark(BiConsumer<Shop, Topic> meanwhile) {
+    private static void hearsAfterABackupFromBeforeKafka(BiConsumer<Shop, Topic> meanwhile) {
         Topic topic = new Topic(1);
         topic.failingShare = 1;
         Shop.run(3, Map.of(), topic, shop -> {
@@ -242,11 +233,9 @@ class FeedTest {
             topic.failingShare = 0;
             shop.idle(30);
             meanwhile.accept(shop, topic);
-            int lost = topic.orders() - 1;
-            shop.world.backups.restore(beforeItSticks, shop::heal);
-            shop.awaitNodes();
+            restore(shop, topic, beforeItSticks);
 
-            assertThat(topic.differences(drain(shop), lost)).isEmpty();
+            assertThat(topic.differences(drain(shop))).isEmpty();
             assertThat(topic.eventsOf(order).getLast().getKind()).isEqualTo(FeedEvent.Kind.PAYMENT_CAPTURED);
         });
     }
@@ -266,9 +255,7 @@ class FeedTest {
             assertThat(topic.jumps()).isOne();
 
             topic.failingShare = 1;
-            shop.world.backups.restore(copy, shop::heal);
-            shop.awaitNodes();
-            // These come before the read-back.
+            restore(shop, topic, copy);
             shop.sell(1);
             shop.awaitRest();
             topic.failingShare = 0;
@@ -280,21 +267,48 @@ class FeedTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only the topic knows what consumers were told", withExceptions = AssertionError.class)
-    void whatItHasHeardIsNotToldAgainThoughTheBackupIsOlderThanTheTopicsRetention() {
+    void anEventThatIsToldAgainAfterARestoreCanBeSkippedByItsId() {
         withFeed((shop, topic) -> {
-            topic.allowsJumps = true;
             shop.fail("refuse book");
             shop.place(1);
             Backups.Copy copy = shop.world.backups.take();
             shop.heal();
             drain(shop);
 
-            shop.world.backups.restore(copy);
-            shop.awaitNodes();
+            restore(shop, topic, copy);
 
             assertThat(topic.differences(drain(shop))).isEmpty();
         });
+    }
+
+    /** No provider hears of the first replay, so the recovery has no call by which to find the order. */
+    @Test
+    void aConsumerHearsOfAnOrderWhoseOnlyEventsSinceTheBackupReachedNoProvider() {
+        withFeed((shop, topic) -> {
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
+            RestoreTest.awaitStuck(shop, order);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.intervene("replay", order);
+            shop.idle(30);
+
+            restore(shop, topic, copy);
+            shop.intervene("replay", order);
+            drain(shop);
+
+            assertThat(topic.eventsOf(order))
+                    .extracting(FeedEvent::getKind)
+                    .endsWith(
+                            FeedEvent.Kind.ORDER_REPLAYED,
+                            FeedEvent.Kind.PAYMENT_AUTHORIZED,
+                            FeedEvent.Kind.STOCK_RESERVED,
+                            FeedEvent.Kind.ORDER_CONFIRMED,
+                            FeedEvent.Kind.PAYMENT_CAPTURED);
+        });
+    }
+
+    private static void restore(Shop shop, Topic topic, Backups.Copy copy) {
+        topic.allowsJumps = true;
+        shop.restore(copy);
     }
 
     private static void hearsAfterARestore(Consumer<Topic> meanwhile) {
@@ -304,8 +318,7 @@ class FeedTest {
             Backups.Copy beforeItSticks = shop.world.backups.take();
             shop.idle(30);
             meanwhile.accept(topic);
-            shop.world.backups.restore(beforeItSticks, shop::heal);
-            shop.awaitNodes();
+            restore(shop, topic, beforeItSticks);
 
             assertThat(topic.differences(drain(shop))).isEmpty();
             assertThat(topic.jumps()).isLessThanOrEqualTo(1);
@@ -316,59 +329,17 @@ class FeedTest {
     }
 
     @Test
-    void aRestoreReadsBackATopicThatHasGrownSinceTheBackup() {
-        hearsAfterGrowthAndARestore(0, _ -> {});
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 10})
-    void soItDoesIfTheTopicWasMadeAgainBeforeTheBackup(int seconds) {
-        hearsAfterGrowthAndARestore(seconds, topic -> {
-            topic.makeAgain();
-            // The nodes may not have noticed yet.
-            topic.allowsJumps = seconds == 0;
-        });
-    }
-
-    private static void hearsAfterGrowthAndARestore(int secondsBefore, Consumer<Topic> beforeTheBackup) {
-        withFeed((shop, topic) -> {
-            shop.sell(1);
-            drain(shop);
-            beforeTheBackup.accept(topic);
-            shop.idle(secondsBefore);
-            shop.fail("refuse authorize");
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            shop.idle(2);
-            Backups.Copy beforeItSticks = shop.world.backups.take();
-            shop.idle(30);
-            // Each adds at least one event, and each of the first second's orders had five.
-            shop.sell(6);
-            shop.idle(2);
-            shop.world.backups.restore(beforeItSticks, shop::heal);
-            shop.awaitNodes();
-            drain(shop);
-
-            assertThat(topic.jumps()).isLessThanOrEqualTo(1);
-            assertThat(topic.eventsOf(order))
-                    .extracting(FeedEvent::getKind)
-                    .contains(FeedEvent.Kind.ORDER_STUCK, FeedEvent.Kind.PAYMENT_AUTHORIZED);
-        });
-    }
-
-    @Test
-    void whatItHasHeardIsNotToldAgainThoughTheSameCopyIsRestoredTwice() {
+    void aConsumerMissesNothingThoughTheSameCopyIsRestoredTwice() {
         withFeed((shop, topic) -> {
             shop.fail("refuse book");
             shop.place(200);
             Backups.Copy copy = shop.world.backups.take();
             shop.idle(30);
             for (int restore = 0; restore < 2; restore++) {
-                shop.world.backups.restore(copy, shop::heal);
-                shop.awaitNodes();
+                restore(shop, topic, copy);
 
                 assertThat(topic.differences(drain(shop))).isEmpty();
             }
-            assertThat(shop.world.fleet.leaders().rows().get('i')).isEqualTo(shop.world.plan.shards());
         });
     }
 
@@ -378,8 +349,7 @@ class FeedTest {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, 1));
-            RestoreTest.restore(
-                    shop, shop.world.backups.take(), "hang authorize", "hang reserve", "hang release", "hang lookup");
+            RestoreTest.cutPower(shop, "hang authorize", "hang reserve", "hang release", "hang lookup");
             shop.idle(400);
             shop.world.plan.founders().forEach(node -> shop.world.fleet.stepClock(node, -1));
             shop.heal();

@@ -27,7 +27,7 @@ class ForgottenEndingTest {
     @ValueSource(strings = {"authorize", "reserve", "book"})
     void aConfirmedOrderCanNotBeCancelledWhileTheWarehouseIsDown(String stuckAt) {
         run(Layout.TOGETHER, shop -> {
-            SeenOrder order = waitingAt(shop, stuckAt);
+            SeenOrder order = shop.placeHeldUpBy("refuse " + stuckAt);
             awaitStuck(shop, order);
             Backups.Copy copy = shop.world.backups.take();
             confirmUncaptured(shop, order);
@@ -39,13 +39,12 @@ class ForgottenEndingTest {
         });
     }
 
-    /** Payment shows that it has never had a hold, so nothing can be booked. */
     @Test
-    void oneWithoutAHoldCan() {
+    void anOrderWithoutAHoldCanBeCancelledAfterAPowerCutWhileTheWarehouseIsDown() {
         run(Layout.TOGETHER, shop -> {
-            SeenOrder order = waitingAt(shop, "authorize");
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
             awaitStuck(shop, order);
-            restoreWithDown(shop, shop.world.backups.take(), "refuse", WAREHOUSE);
+            shop.cutPower(() -> shop.takeDown(WAREHOUSE));
             shop.idle(PARKING_SECONDS);
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
@@ -53,23 +52,22 @@ class ForgottenEndingTest {
         });
     }
 
-    /** A look-up that gets no answer may have closed the call's key, which must not pass for a request under it. */
     @ParameterizedTest
     @CsvSource({"TOGETHER, refuse", "TOGETHER, hang", "APART, refuse", "APART, hang"})
-    void oneThatGetsStuckAtItsBookingAfterTheRestoreIsConfirmedAgain(Layout layout, String fault) {
+    void anOrderIsConfirmedAgainThoughTheWarehouseIsDownForLongerThanItsBudget(Layout layout, String fault) {
         run(layout, shop -> {
-            SeenOrder order = waitingAt(shop, "book");
+            SeenOrder order = shop.placeHeldUpBy("refuse book");
             Backups.Copy copy = shop.world.backups.take();
             confirmUncaptured(shop, order);
             restoreWithDown(shop, copy, fault, WAREHOUSE);
-            awaitStuck(shop, order);
+            shop.idle(PARKING_SECONDS);
 
             assertEnds(shop, order, "confirmed");
         });
     }
 
     @Test
-    void soIsOneWhoseReplayBookedUnderTheKeyAfterOneInDoubt() {
+    void anOrderWhoseReplayBookedUnderTheKeyAfterOneInDoubtIsConfirmedAgain() {
         run(Layout.TOGETHER, shop -> {
             shop.fail("hang book", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -83,7 +81,7 @@ class ForgottenEndingTest {
     }
 
     @Test
-    void andOneWhoseReplayRenewedItsHoldAndAdoptedTheBookingInDoubt() {
+    void anOrderWhoseReplayRenewedItsHoldAndAdoptedTheBookingInDoubtIsConfirmedAgain() {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             shop.fail("lose_reply book", "refuse lookup");
@@ -101,7 +99,7 @@ class ForgottenEndingTest {
 
     /** A replay that fails in the outage makes no hold, so the count of holds proves nothing. */
     @Test
-    void alsoIfAnEarlierReplayHadFailed() {
+    void anOrderWithARenewedHoldIsConfirmedAgainThoughAnEarlierReplayHadFailed() {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':60}");
             shop.fail("lose_reply book", "refuse lookup");
@@ -120,7 +118,7 @@ class ForgottenEndingTest {
     }
 
     @Test
-    void orIfIntakeHadParkedTheNewsOfItsBooking() {
+    void anOrderWithARenewedHoldIsConfirmedAgainThoughIntakeHadParkedTheNewsOfItsBooking() {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':90}");
             SeenOrder order = stuckOnUnreadBooking(shop);
@@ -136,10 +134,10 @@ class ForgottenEndingTest {
 
     @ParameterizedTest
     @CsvSource({"reserve, false", "book, false", "book, true"})
-    void andOneWhoseHoldHasEndedSince(String operation, boolean stuckInCopy) {
+    void anOrderWhoseHoldHasEndedSinceIsConfirmedAgain(String operation, boolean stuckInCopy) {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':90}");
-            SeenOrder order = waitingAt(shop, operation);
+            SeenOrder order = shop.placeHeldUpBy("refuse " + operation);
             shop.idle(stuckInCopy ? PARKING_SECONDS : 0);
             Backups.Copy copy = shop.world.backups.take();
             confirmUncaptured(shop, order);
@@ -153,25 +151,26 @@ class ForgottenEndingTest {
     /** The restart finds shipping waiting for the booking's answer, or intake failing on its news. Nobody has been told anything. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void butAPlainRestartConfirmsNothingOnAHoldThatHasEnded(boolean answered) {
+    void aPowerCutConfirmsNothingOnAHoldThatHasEnded(boolean answered) {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             shop.fail(answered ? new String[0] : new String[] {"lose_reply book", "refuse lookup"});
             shop.world.fleet.poison().failEvents("intake", answered);
             SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
             shop.idle(1);
-            Backups.Copy copy = shop.world.backups.take();
-            shop.world.fleet.poison().failEvents("intake", false);
-            restore(shop, copy);
+
+            shop.cutPower(() -> {
+                shop.world.fleet.poison().failEvents("intake", false);
+                shop.heal();
+            });
 
             assertEnds(shop, order, "stuck");
         });
     }
 
-    /** After a plain restart the ledger is the same, and only an operator may have that order charged. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void ifItsOnlyTraceIsTheBookingThatWasInDoubtOnlyAReplayEndsIt(boolean stuckInCopy) {
+    void anOrderWhoseOnlyTraceIsTheBookingThatWasInDoubtIsConfirmedAgain(boolean stuckInCopy) {
         run(Layout.TOGETHER, shop -> {
             shop.fail("lose_reply book", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -180,16 +179,13 @@ class ForgottenEndingTest {
             confirmUncaptured(shop, order);
             restoreWithDown(shop, copy, "refuse", WAREHOUSE);
             shop.idle(PARKING_SECONDS);
-            assertEnds(shop, order, "stuck");
-
-            assertThat(shop.intervene("cancel", order).getProblem()).isEqualTo("booked");
-            shop.intervene("replay", order);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             assertEnds(shop, order, "confirmed");
         });
     }
 
     @Test
-    void unlessThatReplayFailsForGood() {
+    void anOrderThatIsBookedInDoubtCanBeCancelledOnceItsReplayFailsForGood() {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = bookedInDoubtBeforeARestart(shop);
             shop.world.fleet.poison().failEvents("shipping", true);
@@ -204,7 +200,7 @@ class ForgottenEndingTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"void", "authorize"})
-    void orCanNotRenewItsHold(String failing) {
+    void anOrderThatIsBookedInDoubtCanBeCancelledOnceItsHoldCannotBeRenewed(String failing) {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             SeenOrder order = bookedInDoubtBeforeARestart(shop);
@@ -219,7 +215,7 @@ class ForgottenEndingTest {
 
     @ParameterizedTest
     @EnumSource
-    void thatReplayGetsStuckInAnOutageLikeAnyOther(Provider down) {
+    void theReplayOfAnOrderThatIsBookedInDoubtGetsStuckInAnOutageLikeAnyOther(Provider down) {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = bookedInDoubtBeforeARestart(shop);
             shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
@@ -228,11 +224,12 @@ class ForgottenEndingTest {
 
             assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
             assertEnds(shop, order, "stuck");
-            assertThat(shop.intervene("cancel", order).getProblem()).isEqualTo("booked");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
+            assertEnds(shop, order, "cancelled");
         });
     }
 
-    /** The outage is shorter than the wait for a look-up, or longer. */
+    /** The outage is short, or longer than any back-off. */
     @ParameterizedTest
     @CsvSource({
         "authorize, DECLINED, PAYMENT, 30",
@@ -280,7 +277,7 @@ class ForgottenEndingTest {
     }
 
     @Test
-    void andSoIsOneThatWasSoldOutAndWhoseReplayRenewedItsHold() {
+    void anOrderThatWasSoldOutAndWhoseReplayRenewedItsHoldIsRejectedAgain() {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             shop.fail("lose_reply reserve", "refuse lookup");
@@ -316,8 +313,8 @@ class ForgottenEndingTest {
             shop.idle(PARKING_SECONDS);
 
             assertThat(List.of(shop.readOnce(order), shop.intervene("replay", order)))
-                    .extracting(Exchange::getProblem)
-                    .containsOnly("unavailable");
+                    .extracting(Exchange::getHttpStatus)
+                    .containsOnly(503);
             assertEnds(shop, order, cancels ? "cancelled" : "rejected");
         });
     }
@@ -326,7 +323,7 @@ class ForgottenEndingTest {
         shop.fail("lose_reply book", "refuse lookup");
         SeenOrder order = placeDoomed(shop, RestoreTest.Ending.NOTHING);
         awaitStuck(shop, order);
-        restore(shop, shop.world.backups.take());
+        shop.cutPower(shop::heal);
         shop.idle(PARKING_SECONDS);
         return order;
     }
@@ -347,13 +344,6 @@ class ForgottenEndingTest {
         Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
         RestoreTest.doom(shop, request, ending);
         return shop.ask(request).getOrders(0);
-    }
-
-    private static SeenOrder waitingAt(Shop shop, String operation) {
-        shop.fail("refuse " + operation);
-        SeenOrder order = shop.place(1).getFirst().getOrders(0);
-        shop.idle(1);
-        return order;
     }
 
     private static void confirmUncaptured(Shop shop, SeenOrder order) {

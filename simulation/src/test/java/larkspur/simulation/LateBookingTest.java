@@ -50,7 +50,7 @@ class LateBookingTest {
     }
 
     @Test
-    void newsThatWasFailingInTheBackupIsHeldToTheSameLookUp() {
+    void newsThatWasFailingInTheBackupDoesNotOutweighACancellation() {
         run(shop -> {
             SeenOrder order = bookWhileIntakeIsDown(shop);
             shop.world.fleet.poison().failEvents("intake", true);
@@ -69,7 +69,7 @@ class LateBookingTest {
     }
 
     @Test
-    void aLookUpThatCameBeforeTheOldNewsStillCounts() {
+    void aRecoveryWaitsForTheStepThatHasTheOldNews() {
         run(shop -> {
             SeenOrder order = bookWhileIntakeIsDown(shop);
             Backups.Copy copy = shop.world.backups.take();
@@ -80,41 +80,12 @@ class LateBookingTest {
             shop.world.backups.restore(copy);
             STEPS.forEach(node -> shop.world.fleet.cluster().process(node).pause());
             shop.idle(10);
-            long before = lookUps(shop);
-            shop.readOnce(order);
-            shop.idle(5);
-            assertThat(lookUps(shop) - before).as("intake's look-ups").isGreaterThanOrEqualTo(2);
-            assertThat(shop.backlog("moving"))
-                    .as("its shard answers, and has not ended it")
-                    .isEqualTo(1);
-            assertThat(shop.readOnce(order).getProblem())
-                    .as("once its look-up has shown that it is not pending")
-                    .isEqualTo("unavailable");
+            assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(503);
             STEPS.forEach(node -> shop.world.fleet.cluster().process(node).resume());
             shop.awaitNodes();
             shop.idle(30);
 
             assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
-        });
-    }
-
-    @Test
-    void newsWhoseLookUpNeverSucceedsEndsInADeadLetter() {
-        run(shop -> {
-            SeenOrder order = bookWhileIntakeIsDown(shop);
-            shop.fail("garbage lookup");
-            shop.world.fleet.restartAll();
-            shop.idle(400);
-            assertThat(shop.get(Operators.DEAD_LETTERS).findValuesAsString("order"))
-                    .containsExactly(order.getId());
-
-            shop.heal();
-            shop.idle(30);
-            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
-            assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
-            shop.idle(10);
-
-            assertThat(shop.read(order).getCharge()).isEqualTo("charged");
         });
     }
 
@@ -129,6 +100,7 @@ class LateBookingTest {
             assertThat(shop.read(order))
                     .extracting(SeenOrder::getCharge, SeenOrder::getReplays)
                     .containsExactly("charged", 0);
+            assertThat(lookUps(shop)).isZero();
         });
     }
 

@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import static larkspur.simulation.RestoreTest.awaitStuck;
+import static larkspur.simulation.RestoreTest.cutPower;
 import static larkspur.simulation.RestoreTest.restore;
 import static larkspur.simulators.Provider.PAYMENT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One replay authorizes a card once, whatever a cold start has made the steps doubt or forget. */
+/** One replay authorizes a card once, whatever a power cut has made the steps doubt or a restore has made them forget. */
 class OneHoldAReplayTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 3);
 
@@ -27,7 +28,7 @@ class OneHoldAReplayTest {
             awaitStuck(shop, order);
             shop.heal();
             shop.idle(70);
-            List<String> before = restore(shop, shop.world.backups.take());
+            List<String> before = cutPower(shop);
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':1}");
             shop.world.fleet.poison().failEvents("intake", true);
             shop.intervene("replay", order);
@@ -40,12 +41,11 @@ class OneHoldAReplayTest {
         });
     }
 
-    /** The job is in the copy, where it waits for the order's look-up. */
+    /** The job is in the copy, and has yet to take the order. */
     @ParameterizedTest
     @ValueSource(strings = {"authorize", "reserve"})
     void soDoesABulkReplayThatARestoreRunsAgain(String stuckAt) {
         assertOneHold("refuse " + stuckAt, "refuse reserve", (shop, _) -> {
-            restore(shop, shop.world.backups.take(), "refuse lookup");
             shop.post("/v1/replays", "{}");
         });
     }
@@ -74,7 +74,7 @@ class OneHoldAReplayTest {
 
     /** The copy is taken once the replay has been asked for. The hold that it then makes has ended by the restore. */
     private static void assertOneHold(String before, String since, BiConsumer<Shop, SeenOrder> replay) {
-        List<String> afterRestore = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+        List<String> afterRestore = Shop.outcome(SMALL, Plant.NONE, shop -> {
             shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':30}");
             shop.fail(before);
             SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))

@@ -2,6 +2,7 @@ package larkspur.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -22,5 +23,22 @@ class PlantedBugsTest {
         assertThat(caught.report())
                 .contains("Seed " + caught.seed() + " FAILED", bug.breaks.title, "the storm ends", " shows version ");
         SeedsTest.assertPassed(Run.of(caught.seed(), caught.plan(), Plant.NONE));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSeedSoonCatchesAMissingRuleOfRecovery(RecoveryBugs bug) {
+        Run caught = LongStream.range(0, MOST_SEEDS)
+                .mapToObj(seed -> withTwists(seed, bug))
+                .filter(run -> run.failures().stream().anyMatch(failure -> failure.contains(bug.caughtAs)))
+                .findFirst()
+                .orElseThrow(() -> new AssertionError("No seed caught " + bug));
+
+        SeedsTest.assertPassed(withTwists(caught.seed(), Plant.NONE));
+    }
+
+    private static Run withTwists(long seed, Plant plant) {
+        Plan plan = Plan.of(seed).withOnly(List.of(Fault.POWER_LOSS_EVERYWHERE, Fault.PROVIDER_FAULTS));
+        return Run.of(seed, plan, plant, world -> Twists.weather(seed, world));
     }
 }

@@ -1,6 +1,7 @@
 package larkspur.simulation;
 
 import static larkspur.simulation.RestoreTest.awaitStuck;
+import static larkspur.simulation.RestoreTest.cutPower;
 import static larkspur.simulation.RestoreTest.restore;
 import static larkspur.simulation.RestoreTest.run;
 import static larkspur.simulators.Provider.PAYMENT;
@@ -18,7 +19,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replay renews an order's hold. Each stage of that meets an outage, a restart of all nodes, and a restore. */
 class RenewalTest {
@@ -86,7 +86,7 @@ class RenewalTest {
         for (Layout layout : Layout.values()) {
             run(layout, shop -> {
                 SeenOrder order = reach(shop, origin, stage, givenUp);
-                List<String> before = restore(shop, shop.world.backups.take());
+                List<String> before = cutPower(shop);
                 shop.idle(SETTLING_SECONDS);
 
                 if (givenUp) {
@@ -193,7 +193,7 @@ class RenewalTest {
             shop.fail(Stage.AUTHORIZE_IN_DOUBT.faults);
             replay(shop, order);
             shop.world.providers.declineEveryCard(false);
-            restore(shop, shop.world.backups.take());
+            cutPower(shop);
             shop.idle(SETTLING_SECONDS);
 
             assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
@@ -212,7 +212,7 @@ class RenewalTest {
             awaitStuck(shop, order);
             shop.idle(10);
             shop.world.fleet.poison().failEvents("intake", false);
-            restore(shop, shop.world.backups.take());
+            cutPower(shop);
             shop.idle(SETTLING_SECONDS);
 
             assertThat(shop.read(order))
@@ -260,18 +260,15 @@ class RenewalTest {
         });
 
         assertThat(ending).as(run::report).containsExactly(verb.equals("replay") ? "charged" : "failed", 0L);
-        // The judge doesn't know that an operator has written the order off.
-        assertThat(run.failures())
-                .hasSize(verb.equals("replay") ? 0 : 1)
-                .allMatch(failure -> failure.startsWith("P16"));
+        SeedsTest.assertPassed(run);
     }
 
     /** The operator may have collected the money by other means. */
     @ParameterizedTest
     @ValueSource(strings = {"refuse book", "refuse capture", ""})
     void aReplayAfterARestoreDoesNotChargeAnOrderThatWasDismissedSinceTheCopy(String faultInCopy) {
-        List<String> letters = BeyondARestoreTest.outcome(
-                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+        List<String> letters =
+                Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
                     setHoldLifetime(shop, 30);
                     shop.fail(faultInCopy.isEmpty() ? "refuse capture" : faultInCopy);
                     SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -291,59 +288,55 @@ class RenewalTest {
                     replay(shop, order);
 
                     assertThat(shop.executed()).doesNotContain("capture");
-                    List<String> errors = shop.get(Operators.DEAD_LETTERS).findValuesAsString("error");
-                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(202);
-                    shop.awaitRest();
-                    return errors;
+                    return shop.get(Operators.DEAD_LETTERS).findValuesAsString("error");
                 });
 
-        assertThat(letters).singleElement().asString().contains("dismiss it again");
+        assertThat(letters).isEmpty();
     }
 
     @Test
-    void norOneWhoseMarkWasAnswered400ForAWhile() {
-        List<Object> ending = BeyondARestoreTest.outcome(
-                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+    void aDismissalWhoseNoteWasAnswered400ForAWhileOutlastsARestore() {
+        List<Object> ending =
+                Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
                     SeenOrder order = strand(shop, Origin.UNPAID);
                     Backups.Copy copy = shop.world.backups.take();
                     shop.world.providers.loseKeysOf("void");
                     long before = shop.world.providers.callsTo(PAYMENT);
-                    shop.intervene("dismiss", order);
+                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(503);
                     shop.idle(300);
                     boolean backedOff = shop.world.providers.callsTo(PAYMENT) - before < 100;
-                    long letters = shop.backlog("dead_letters");
                     shop.world.providers.loseKeysOf();
                     shop.idle(SETTLING_SECONDS);
                     restore(shop, copy);
                     replay(shop, order);
-                    return List.of(shop.executed(), letters, backedOff);
+                    return List.of(shop.executed(), shop.backlog("dead_letters"), backedOff);
                 });
 
         assertThat(ending).containsExactly(List.of("authorize", "reserve", "book"), 0L, true);
     }
 
     @Test
-    @ExpectedToFail(value = "neither the backup nor a provider holds it", withExceptions = AssertionError.class)
-    void norOneWhoseMarkHadNotReachedPayment() {
-        List<String> executed = BeyondARestoreTest.outcome(
-                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
-                    SeenOrder order = strand(shop, Origin.UNPAID);
-                    Backups.Copy copy = shop.world.backups.take();
-                    shop.fail("refuse void");
-                    shop.intervene("dismiss", order);
-                    shop.idle(5);
-                    restore(shop, copy);
-                    replay(shop, order);
-                    return shop.executed();
-                });
+    void aDismissalIsAnsweredOnlyOncePaymentHasItsNote() {
+        run(Layout.TOGETHER, shop -> {
+            SeenOrder order = strand(shop, Origin.UNPAID);
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse void");
+            assertThat(shop.intervene("dismiss", order, "key").getHttpStatus()).isEqualTo(503);
+            shop.heal();
+            shop.idle(SETTLING_SECONDS);
+            assertThat(shop.intervene("dismiss", order, "key").getHttpStatus()).isEqualTo(202);
 
-        assertThat(executed).doesNotContain("capture");
+            restore(shop, copy);
+            replay(shop, order);
+
+            assertThat(shop.executed()).doesNotContain("capture");
+        });
     }
 
     @Test
-    void norOneWhoseDismissalPaymentCouldNotHandle() {
-        List<Object> ending = BeyondARestoreTest.outcome(
-                Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
+    void aReplayDoesNotChargeAnOrderWhoseDismissalPaymentCouldNotHandle() {
+        List<Object> ending =
+                Shop.outcome(Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2), Plant.NONE, shop -> {
                     setHoldLifetime(shop, 30);
                     shop.fail("refuse capture");
                     SeenOrder order = shop.ask(shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER))
@@ -352,7 +345,7 @@ class RenewalTest {
                     shop.heal();
                     shop.idle(SETTLING_SECONDS);
                     shop.world.fleet.poison().failEvents("payment", true);
-                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(202);
+                    assertThat(shop.intervene("dismiss", order).getHttpStatus()).isEqualTo(503);
                     shop.idle(10);
                     shop.world.fleet.poison().failEvents("payment", false);
                     replay(shop, order);

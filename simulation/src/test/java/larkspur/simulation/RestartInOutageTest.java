@@ -1,7 +1,7 @@
 package larkspur.simulation;
 
 import static larkspur.simulation.RestoreTest.awaitStuck;
-import static larkspur.simulation.RestoreTest.restore;
+import static larkspur.simulation.RestoreTest.cutPower;
 import static larkspur.simulation.RestoreTest.run;
 import static larkspur.simulators.Provider.PAYMENT;
 import static larkspur.simulators.Provider.WAREHOUSE;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All nodes start while a provider is down, so no order can be looked up there. */
+/** All nodes start while a provider is down, so it can take no fence. */
 class RestartInOutageTest {
     private static final int PARKING_SECONDS = 20;
 
@@ -43,7 +43,7 @@ class RestartInOutageTest {
                 shop.fail("refuse " + operation);
                 SeenOrder order = shop.place(1).getFirst().getOrders(0);
                 shop.idle(stuck ? PARKING_SECONDS : 1);
-                restoreWith(shop, shop.world.backups.take(), down);
+                shop.cutPower(() -> shop.takeDown(down));
                 shop.idle(PARKING_SECONDS);
 
                 assertThat(shop.read(order))
@@ -52,9 +52,8 @@ class RestartInOutageTest {
                                 "stuck",
                                 "uncharged",
                                 down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
-                // Only the provider that is down may know that it was booked or, if it was pending in the copy,
-                // rejected.
-                boolean waits = verb.equals("cancel") && (!stuck || down == WAREHOUSE);
+                // Once a booking has been asked for, a cancellation needs the fences at both providers.
+                boolean waits = verb.equals("cancel") && operation.equals("book");
                 assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(waits ? 503 : 202);
                 // A replay may have to wait for two of a void's attempts.
                 shop.idle(130);
@@ -62,28 +61,23 @@ class RestartInOutageTest {
                         .isEqualTo(verb.equals("cancel") && !waits ? "cancelled" : "stuck");
                 shop.heal();
                 shop.idle(70);
-                if (waits) {
-                    assertThat(shop.intervene(verb, order).getOrders(0).getStatus())
-                            .isEqualTo("cancelled");
-                    shop.idle(10);
-                }
+                assertThat(shop.read(order).getStatus()).isEqualTo(verb.equals("cancel") ? "cancelled" : "stuck");
                 assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
             });
         }
     }
 
     @Test
-    void aWholeBacklogAtTheWarehouseBlamesPaymentForItsLookUps() {
+    void aWholeBacklogAtTheWarehouseBlamesPaymentForItsFence() {
         Plan plan = Shop.small(Duration.ofSeconds(30), Duration.ofSeconds(1), 402);
         List<SeenOrder> backlog = BeyondARestoreTest.outcome(plan, Plant.NONE, shop -> {
             shop.fail("refuse reserve");
             List<Exchange> orders = shop.place(400);
             shop.idle(6);
-            shop.world.backups.restore(shop.world.backups.take(), () -> {
+            shop.cutPower(() -> {
                 shop.heal();
                 shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             });
-            shop.awaitNodes();
             shop.idle(10);
             return shop.read(orders);
         });
@@ -91,10 +85,9 @@ class RestartInOutageTest {
         assertThat(backlog).extracting(SeenOrder::getReason).containsOnly("payment_unavailable");
     }
 
-    /** Only probes get a look-up, and the shards and steps of a node share those. */
     @ParameterizedTest
     @CsvSource({"reserve, refuse", "reserve, hang", "book, refuse"})
-    void andGetsStuckOnTime(String operation, String fault) {
+    void aBacklogThatWaitsForPaymentsFenceGetsStuckOnTime(String operation, String fault) {
         Plan plan = Plan.scripted(
                 List.of("", "", ""),
                 12,
@@ -106,11 +99,10 @@ class RestartInOutageTest {
         Shop.run(plan, Plant.NONE, shop -> {
             shop.fail("refuse " + operation);
             List<Exchange> orders = shop.sell(10);
-            shop.world.backups.restore(shop.world.backups.take(), () -> {
+            shop.cutPower(() -> {
                 shop.heal();
                 shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
             });
-            shop.awaitNodes();
             shop.idle(35);
             assertThat(shop.backlog("stuck")).isZero();
             shop.idle(30);
@@ -123,18 +115,15 @@ class RestartInOutageTest {
         });
     }
 
-    /** New orders take the probes, so no look-up shows that payment is back. */
     @Test
-    void itBlamesTheWarehouseOnceTheTwoHaveChangedPlaces() {
+    void aBacklogBlamesTheWarehouseOnceThePaymentProviderIsBack() {
         Plan plan = Shop.small(Duration.ofSeconds(60), Duration.ofSeconds(1), 1002);
         Shop.run(plan, Plant.NONE, shop -> {
             shop.fail("refuse reserve");
             List<Exchange> orders = shop.place(100);
             shop.idle(5);
-            shop.world.backups.restore(
-                    shop.world.backups.take(),
-                    () -> shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','operation':'lookup'}]"));
-            shop.awaitNodes();
+            shop.cutPower(
+                    () -> shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse','operation':'fence'}]"));
             shop.sell(2);
             shop.idle(10);
             shop.world.providers.put(PAYMENT, "faults", "[]");
@@ -147,19 +136,18 @@ class RestartInOutageTest {
         });
     }
 
-    /** The warehouse's steps look the order up at payment first. The warehouse was down before the restart, or only slow. */
+    /** A booking needs payment's fence too. The warehouse was down before the restart, or only slow. */
     @ParameterizedTest
     @CsvSource({"reserve, 1, refuse", "reserve, 20, refuse", "book, 20, refuse", "reserve, 20, hang"})
-    void aLookUpThatFailsAtPaymentIsNotBlamedOnTheWarehouse(String operation, int waitedSeconds, String fault) {
+    void aFenceThatFailsAtPaymentIsNotBlamedOnTheWarehouse(String operation, int waitedSeconds, String fault) {
         Shop.run(Shop.small(Duration.ofSeconds(90), Duration.ofSeconds(1), 12), Plant.NONE, shop -> {
             shop.fail("refuse " + operation);
             List<Exchange> orders = shop.place(10);
             shop.idle(waitedSeconds);
-            shop.world.backups.restore(shop.world.backups.take(), () -> {
+            shop.cutPower(() -> {
                 shop.heal();
                 shop.world.providers.put(PAYMENT, "faults", "[{'fault':'" + fault + "'}]");
             });
-            shop.awaitNodes();
             shop.idle(30);
 
             assertThat(shop.read(orders))
@@ -193,9 +181,8 @@ class RestartInOutageTest {
         });
     }
 
-    /** Their look-ups wait at the same gate as the backlog's calls. */
     @Test
-    void stuckOrdersAreLookedUpWhileABacklogTakesAllOfPaymentsCapacity() {
+    void stuckOrdersCanBeReadWhileABacklogTakesAllOfPaymentsCapacity() {
         int stuck = 20;
         Plan plan = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), stuck + 2 * Shop.ORDERS_A_SECOND + 1);
         Shop.run(plan, Plant.NONE, shop -> {
@@ -219,7 +206,6 @@ class RestartInOutageTest {
         });
     }
 
-    /** The warehouse is asked by itself as soon as payment has failed. */
     @Test
     void aReadDoesNotWaitForAProviderThatIsKnownToBeDown() {
         run(Layout.TOGETHER, shop -> {
@@ -236,7 +222,6 @@ class RestartInOutageTest {
         });
     }
 
-    /** The warehouse has shown that nothing is booked on it, before it goes down in turn. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aHoldInDoubtIsVoidedAsSoonAsPaymentIsBack(boolean restartsAgain) {
@@ -245,10 +230,10 @@ class RestartInOutageTest {
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
             if (restartsAgain) {
-                restore(shop, shop.world.backups.take(), "refuse lookup");
+                cutPower(shop, "refuse lookup");
                 shop.idle(400);
             }
-            restoreWith(shop, shop.world.backups.take(), PAYMENT);
+            shop.cutPower(() -> shop.takeDown(PAYMENT));
             awaitStuck(shop, order);
             shop.world.providers.put(WAREHOUSE, "faults", "[{'fault':'refuse'}]");
             shop.world.providers.put(PAYMENT, "faults", "[]");
@@ -260,9 +245,9 @@ class RestartInOutageTest {
         });
     }
 
-    /** The copy is the same as after a restart, and only the provider that is down knows of the capture. */
+    /** Only the provider that is down knows of the capture. */
     @Test
-    void oneThatWasBookedSinceTheCopyClaimsNothingWhilePaymentIsDown() {
+    void anOrderThatWasBookedSinceTheCopyClaimsNothingWhilePaymentIsDown() {
         run(Layout.TOGETHER, shop -> {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -283,29 +268,31 @@ class RestartInOutageTest {
     }
 
     @Test
-    void aCancellationInTheOutageVoidsAHoldThatWasMadeSinceTheCopy() {
+    void aCancellationThatWaitedForTheRecoveryVoidsAHoldThatWasMadeSinceTheCopy() {
         run(Layout.APART, shop -> {
-            shop.fail("refuse authorize");
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
+            SeenOrder order = shop.placeHeldUpBy("refuse authorize");
             awaitStuck(shop, order);
             Backups.Copy copy = shop.world.backups.take();
             shop.fail("refuse book");
             shop.intervene("replay", order);
             shop.idle(PARKING_SECONDS);
+
             restoreWith(shop, copy, PAYMENT);
             shop.idle(PARKING_SECONDS);
-
-            assertThat(shop.intervene("cancel", order).getOrders(0).getHold()).isEqualTo("unknown");
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             shop.heal();
+            shop.awaitRecovery();
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
             shop.idle(70);
+
             assertThat(shop.executed()).containsExactlyInAnyOrder("authorize", "reserve", "release", "void");
         });
     }
 
-    /** It was pending in the copy, so what the providers show is no trace of a replay. One that was rejected never gets stuck. */
+    /** A closed shard spends no budget, so an order that was pending in the copy goes on from its last verdict. */
     @ParameterizedTest
     @ValueSource(strings = {"refuse book", ""})
-    void oneThatGetsStuckBeforeItsLookUpWaitsForAnOperator(String fault) {
+    void anOutageThatHoldsUpTheRecoveryMakesNoOrderStuck(String fault) {
         run(Layout.TOGETHER, shop -> {
             shop.fail("refuse authorize");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -320,18 +307,18 @@ class RestartInOutageTest {
 
             assertThat(shop.read(order))
                     .extracting(SeenOrder::getStatus, SeenOrder::getReplays)
-                    .containsExactly(fault.isEmpty() ? "rejected" : "stuck", 0);
+                    .containsExactly(fault.isEmpty() ? "rejected" : "confirmed", 0);
             assertThat(shop.executed()).containsOnlyOnce("authorize");
         });
     }
 
-    /** More wait than a queue keeps in memory, and more than the sweep of dead letters takes at a time. */
+    /** More wait than a queue keeps in memory. */
     @Test
     void aBacklogGetsStuckAndSoDoTheOrdersBehindIt() {
         Shop.run(shop -> {
             shop.world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
             List<Exchange> older = shop.sell(5);
-            restoreWith(shop, shop.world.backups.take(), PAYMENT);
+            shop.cutPower(() -> shop.takeDown(PAYMENT));
             List<Exchange> newer = shop.place(30);
             shop.idle(2 * PARKING_SECONDS);
 
@@ -344,15 +331,14 @@ class RestartInOutageTest {
         });
     }
 
-    /** A backlog can keep a look-up from its turn for as long. */
     @Test
-    void aDeclineWhoseLookUpGetsNoAnswerNeedsNoOperator() {
+    void aDeclineNeedsNoOperatorWhileTheWarehouseIsDown() {
         run(Layout.TOGETHER, shop -> {
             shop.fail("refuse authorize");
             Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
             request.getPlaceBuilder().setPaymentToken("tok_decline");
             SeenOrder order = shop.ask(request).getOrders(0);
-            restoreWith(shop, shop.world.backups.take(), WAREHOUSE);
+            shop.cutPower(() -> shop.takeDown(WAREHOUSE));
             shop.idle(360);
 
             assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
@@ -362,7 +348,7 @@ class RestartInOutageTest {
 
     /** Payment's capacity is what a backlog waits for. */
     @Test
-    void aDeclineAfterARestartCostsPaymentOneLookUp() {
+    void aDeclineAfterAPowerCutCostsPaymentOneCall() {
         int orders = 50;
         Shop.run(Shop.small(Duration.ofMinutes(15), Duration.ofSeconds(1), orders + 1), Plant.NONE, shop -> {
             shop.fail("refuse authorize");
@@ -373,31 +359,11 @@ class RestartInOutageTest {
             }
             shop.idle(5);
             long before = shop.world.providers.callsTo(PAYMENT);
-            shop.world.backups.restore(shop.world.backups.take(), shop::heal);
-            shop.awaitNodes();
+            shop.cutPower(shop::heal);
             shop.idle(10);
 
             assertThat(shop.backlog("settled")).isEqualTo(orders);
-            assertThat(shop.world.providers.callsTo(PAYMENT) - before).isLessThan(2 * orders + orders / 5);
-        });
-    }
-
-    /** Each time that it is handled, it is written anew. */
-    @Test
-    void newsThatWaitsForALookUpBacksOff() {
-        run(Layout.TOGETHER, shop -> {
-            shop.fail("refuse authorize");
-            shop.place(1);
-            restore(shop, shop.world.backups.take(), "refuse lookup");
-            shop.idle(PARKING_SECONDS);
-            long before = shop.world.fleet.poison().eventsOfOrdersHandled();
-            shop.idle(360);
-
-            assertThat(shop.world.fleet.poison().eventsOfOrdersHandled() - before)
-                    .isLessThan(40);
-            assertThat(shop.backlog("stuck")).isEqualTo(1);
-            shop.heal();
-            shop.idle(70);
+            assertThat(shop.world.providers.callsTo(PAYMENT) - before).isLessThan(orders + orders / 2);
         });
     }
 
@@ -407,7 +373,7 @@ class RestartInOutageTest {
             shop.fail("lose_reply authorize", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(PARKING_SECONDS);
-            restore(shop, shop.world.backups.take(), "refuse authorize");
+            cutPower(shop, "refuse authorize");
             shop.intervene("replay", order);
             shop.idle(PARKING_SECONDS);
 
@@ -419,10 +385,7 @@ class RestartInOutageTest {
     }
 
     private static void restoreWith(Shop shop, Backups.Copy copy, Provider down) {
-        shop.world.backups.restore(copy, () -> {
-            shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
-            shop.world.providers.put(down == PAYMENT ? WAREHOUSE : PAYMENT, "faults", "[]");
-        });
+        shop.world.backups.restore(copy, () -> shop.takeDown(down));
         shop.awaitNodes();
     }
 }

@@ -14,7 +14,7 @@ import larkspur.testkit.SimulatedCluster;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All nodes start at once with a backlog, every order of which has to be looked up at providers that have little room. */
+/** All nodes start at once with a large backlog, after a power cut or a restore. */
 class RestartTest {
     private static final int SELLING_SECONDS = 15;
     private static final int CAPACITY = 200;
@@ -22,20 +22,17 @@ class RestartTest {
     /** With the short budget the backlog is stuck, and with the long one it waits. */
     @ParameterizedTest
     @ValueSource(ints = {2, 900})
-    void aBacklogIsReconciledAtAPaceThatTheProvidersCanStand(int budgetSeconds) {
-        Plan plan = Plan.scripted(
-                List.of("", "", ""),
-                3,
-                1_000_000,
-                Duration.ofSeconds(budgetSeconds),
-                Duration.ofSeconds(1),
-                SimulatedCluster.SMALL,
-                SELLING_SECONDS * Shop.ORDERS_A_SECOND + 1);
-        Shop.run(plan, Plant.NONE, shop -> {
+    void aBacklogIsRecoveredAtAPaceThatTheProvidersCanStand(int budgetSeconds) {
+        Shop.run(plan(budgetSeconds), Plant.NONE, shop -> {
             shop.fail("refuse authorize");
             List<Exchange> backlog = shop.sell(SELLING_SECONDS);
             shop.idle(10);
-            shop.world.backups.restore(shop.world.backups.take(), () -> {
+            Backups.Copy copy = shop.world.backups.take();
+            shop.fail("refuse reserve");
+            shop.post("/v1/replays", "{}");
+            shop.idle(70);
+
+            shop.world.backups.restore(copy, () -> {
                 shop.heal();
                 for (Provider provider : Provider.values()) {
                     shop.world.providers.put(
@@ -72,5 +69,45 @@ class RestartTest {
                 shop.world.providers.put(provider, "settings", "{'capacity':null,'collapse':null}");
             }
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 900})
+    void aPowerCutInAnOutageHidesNoOrderAndCostsLookUpsOnlyForCallsInDoubt(int budgetSeconds) {
+        Shop.run(plan(budgetSeconds), Plant.NONE, shop -> {
+            shop.fail("hang authorize");
+            List<Exchange> inDoubt = shop.place(5);
+            shop.fail("refuse authorize", "refuse lookup", "refuse void");
+            List<Exchange> backlog = shop.sell(5);
+            shop.idle(10);
+            long cutMicros = shop.world.story.micros();
+
+            shop.cutPower(() -> shop.takeDown(Provider.values()));
+
+            assertThat(backlog)
+                    .allSatisfy(placing -> assertThat(
+                                    shop.readOnce(placing.getOrders(0)).getOrdersList())
+                            .extracting(SeenOrder::getCharge)
+                            .containsExactly("uncharged"));
+            shop.heal();
+            shop.idle(70);
+            assertThat(shop.world.providers.calls())
+                    .filteredOn(call -> call.getOperation().equals("lookup") && call.getReceivedMicros() > cutMicros)
+                    .extracting(Call::getOrder)
+                    .isSubsetOf(inDoubt.stream()
+                            .map(placing -> placing.getOrders(0).getId())
+                            .toList());
+        });
+    }
+
+    private static Plan plan(int budgetSeconds) {
+        return Plan.scripted(
+                List.of("", "", ""),
+                3,
+                1_000_000,
+                Duration.ofSeconds(budgetSeconds),
+                Duration.ofSeconds(1),
+                SimulatedCluster.SMALL,
+                SELLING_SECONDS * Shop.ORDERS_A_SECOND + 1);
     }
 }

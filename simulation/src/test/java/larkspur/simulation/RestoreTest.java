@@ -20,7 +20,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All nodes are restored from a copy that is older than what the providers have done, and they have forgotten its keys. */
 class RestoreTest {
@@ -124,6 +123,7 @@ class RestoreTest {
             SeenOrder order = reach(shop, state, ending);
             Backups.Copy copy = shop.world.backups.take();
             end(shop, order, state, ending);
+
             List<String> before = restore(shop, copy);
             shop.idle(PARKING_SECONDS);
 
@@ -131,8 +131,24 @@ class RestoreTest {
         });
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void anOrderKeepsItsCaptureThoughNobodyAnnouncesTheRestore(State state) {
+        run(state.is("IN_DOUBT") ? Layout.TOGETHER : Layout.APART, shop -> {
+            SeenOrder order = reach(shop, state, Ending.CAPTURED);
+            Backups.Copy copy = shop.world.backups.take();
+            end(shop, order, state, Ending.CAPTURED);
+            List<String> before = shop.executed();
+
+            shop.world.backups.rollBack(copy, shop::heal);
+            shop.awaitRecovery();
+            shop.idle(PARKING_SECONDS);
+
+            assertReconciled(shop, order, state, Ending.CAPTURED, before);
+        });
+    }
+
     @Test
-    @ExpectedToFail(value = "payment asks only its own provider", withExceptions = AssertionError.class)
     void aCancellationThatOnlyTheWarehouseHeardOfIsFollowedByNoHold() {
         run(Layout.APART, shop -> {
             SeenOrder order = reach(shop, State.REPLAYING_AT_PAYMENT, Ending.CANCELLED_BUT_NOT_VOIDED);
@@ -146,18 +162,21 @@ class RestoreTest {
     }
 
     @Test
-    void aCancellationsMarksThatAreAnswered400BecomeDeadLettersAndAReplayLeavesThem() {
+    void aCancellationWhoseNotesAreAnswered400WaitsForThemAndThenOutlastsARestore() {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = reach(shop, State.STUCK_AT_PAYMENT, Ending.CANCELLED);
             Backups.Copy copy = shop.world.backups.take();
             shop.world.providers.loseKeysOf("void", "unbook");
-            cancel(shop, order, Ending.CANCELLED);
-            assertThat(shop.backlog("dead_letters")).isEqualTo(2);
+            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
+            shop.heal();
+            shop.idle(PARKING_SECONDS);
+            assertThat(shop.read(order).getStatus()).isEqualTo("stuck");
             shop.world.providers.loseKeysOf();
             shop.intervene("replay", order);
-            shop.idle(PARKING_SECONDS);
+            shop.idle(70);
+            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
+
             restore(shop, copy);
-            shop.idle(PARKING_SECONDS);
 
             assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
         });
@@ -184,7 +203,7 @@ class RestoreTest {
     /** Each node in turn is killed while the look-ups are refused, so the last leaders took over from replicas that stayed up. */
     @ParameterizedTest
     @EnumSource
-    void theNeedToReconcileOutlastsAChangeOfLeader(State state) {
+    void aRecoveryOutlastsAChangeOfLeader(State state) {
         run(Layout.APART, shop -> {
             SeenOrder order = reach(shop, state, Ending.CAPTURED);
             Backups.Copy copy = shop.world.backups.take();
@@ -203,10 +222,10 @@ class RestoreTest {
         });
     }
 
-    /** The node that sends the first, second or third look-up dies before it hears the answer. */
+    /** The node that sends one of the requests of a recovery dies before it hears the answer. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void aLeaderMayDieWithItsLookUpUnanswered(int call) {
+    @ValueSource(ints = {1, 3, 5, 7, 9, 11, 13, 15})
+    void aLeaderMayDieInARecoveryWithItsRequestUnanswered(int call) {
         for (State state : List.of(State.WAITING_AT_PAYMENT, State.STUCK_AT_STOCK)) {
             run(Layout.APART, shop -> {
                 SeenOrder order = reach(shop, state, Ending.CAPTURED);
@@ -223,7 +242,7 @@ class RestoreTest {
 
     @ParameterizedTest
     @EnumSource
-    void untilItIsLookedUpAnOrderClaimsNothingAndCanBeNeitherCancelledNorReplayed(State state) {
+    void untilItIsRecoveredAnOrderClaimsNothingAndCanBeNeitherCancelledNorReplayed(State state) {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = reach(shop, state, Ending.CAPTURED);
             Backups.Copy copy = shop.world.backups.take();
@@ -231,24 +250,13 @@ class RestoreTest {
             List<String> before = restore(shop, copy, "refuse lookup");
             shop.idle(PARKING_SECONDS);
 
-            List<Exchange> answers = List.of(shop.intervene("cancel", order), shop.intervene("replay", order));
-            shop.post("/v1/cancellations", "{}");
+            List<Exchange> answers =
+                    List.of(shop.intervene("cancel", order), shop.intervene("replay", order), shop.readOnce(order));
+            shop.world.clients.operate("POST", "/v1/cancellations", "{}", _ -> {});
             shop.idle(PARKING_SECONDS);
-            Exchange read = shop.readOnce(order);
 
             assertThat(shop.executed()).as("what the providers did").isEqualTo(before);
-            // An order that is not stuck can't be cancelled anyway, and its replay does nothing.
-            assertThat(answers)
-                    .extracting(Exchange::getProblem)
-                    .isEqualTo(state.is("STUCK") ? List.of("unavailable", "unavailable") : List.of("not_stuck", ""));
-            if (state.is("STUCK")) {
-                assertThat(read.getProblem()).isEqualTo("unavailable");
-            } else {
-                assertThat(read.getOrders(0))
-                        .as("it is not parked for its budget")
-                        .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
-                        .containsExactly(order.getStatus(), "unknown", state.is("CAPTURING") ? "charging" : "unknown");
-            }
+            assertThat(answers).extracting(Exchange::getHttpStatus).containsOnly(503);
             shop.heal();
             shop.idle(90);
             assertThat(shop.read(order).getReplays()).isEqualTo(order.getReplays() + (state.is("STUCK") ? 1 : 0));
@@ -327,13 +335,11 @@ class RestoreTest {
             for (int restores = 0; restores < 2; restores++) {
                 long latest = shop.read(order).getVersion();
                 restore(shop, copy, "refuse lookup");
-                if (state.is("STUCK")) {
-                    assertThat(shop.readOnce(order).getOrdersList())
-                            .as("what is shown before its look-up")
-                            .isEmpty();
-                    shop.fail("refuse capture");
-                    shop.idle(PARKING_SECONDS);
-                }
+                assertThat(shop.readOnce(order).getOrdersList())
+                        .as("what is shown before its recovery")
+                        .isEmpty();
+                shop.fail("refuse capture");
+                shop.awaitRecovery();
                 assertThat(shop.read(order).getVersion()).isGreaterThan(latest);
                 goOn(shop, order);
                 shop.idle(90);
@@ -459,12 +465,26 @@ class RestoreTest {
             shop.world.providers.put(WAREHOUSE, "stock/TEAPOT", "{'units':100}");
             before.addAll(shop.executed());
         });
-        shop.awaitNodes();
+        if (faults.length == 0) {
+            shop.awaitRecovery();
+        } else {
+            shop.awaitNodes();
+        }
+        return before;
+    }
+
+    /** The same for a power cut. */
+    static List<String> cutPower(Shop shop, String... faults) {
+        List<String> before = new ArrayList<>();
+        shop.cutPower(() -> {
+            shop.fail(faults);
+            before.addAll(shop.executed());
+        });
         return before;
     }
 
     private static void killAtCall(Shop shop, int call) {
-        shop.world.cues.onNext(Cues.Moment.CALLED_A_PROVIDER, node -> {
+        shop.world.cues.onNext(Cues.Moment.CALLED_IN_A_RECOVERY, node -> {
             if (call > 1) {
                 killAtCall(shop, call - 1);
                 return;
@@ -480,17 +500,9 @@ class RestoreTest {
         });
     }
 
-    /** A verdict of the call at which an order is stuck may be that of a try in doubt, and so doesn't prove a replay. */
-    private static boolean showsOnlyTheStuckCall(State state, Ending ending) {
-        return ending == Ending.ONE_MORE_STEP
-                || (ending.name().endsWith("NOT_VOIDED")
-                        && !ending.is("CANCELLED")
-                        && ending.latest.equals(state.operation));
-    }
-
     /** The judge then checks that nothing was done twice or left over, after a replay of what is still stuck. */
     private static void assertReconciled(Shop shop, SeenOrder order, State state, Ending ending, List<String> before) {
-        if (state.is("STUCK") && showsOnlyTheStuckCall(state, ending)) {
+        if (state.is("STUCK") && ending == Ending.ONE_MORE_STEP) {
             goOn(shop, order);
         }
         List<String> executed = shop.executed();
@@ -505,20 +517,11 @@ class RestoreTest {
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
                     .containsExactly("rejected", "none", "uncharged");
         } else if (ending.is("CANCELLED")) {
-            // Payment asks only its own provider. If that has not heard of the cancellation, it makes a hold, and voids
-            // it.
-            boolean unheard =
-                    ending == Ending.CANCELLED_BUT_NOT_VOIDED && !state.is("STUCK") && !before.contains("authorize");
-            assertThat(since)
-                    .as("what was done for a cancelled order")
-                    .doesNotContainAnyElementsOf(FORWARD.subList(unheard ? 1 : 0, FORWARD.size()));
-            if (since.contains("authorize")) {
-                assertThat(since).containsExactly("authorize", "void");
-            }
+            assertThat(since).as("what was done for a cancelled order").doesNotContainAnyElementsOf(FORWARD);
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold, SeenOrder::getCharge)
                     .containsExactly("cancelled", "none", "uncharged");
-        } else if (state.is("STUCK") && ending == Ending.NOTHING) {
+        } else if (state.is("STUCK") && ending == Ending.NOTHING && !before.contains("book")) {
             assertThat(since).as("what was done for a stuck order").doesNotContainAnyElementsOf(FORWARD);
             assertThat(seen)
                     .extracting(SeenOrder::getStatus, SeenOrder::getCharge)

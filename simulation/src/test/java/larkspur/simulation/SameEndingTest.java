@@ -24,12 +24,12 @@ class SameEndingTest {
     private static final Plan SMALL = Shop.small(Duration.ofSeconds(5), Duration.ofSeconds(1), 2);
     private static final int SETTLING_SECONDS = 70;
 
-    /** Only the warehouse has the cancellation's mark, and payment's step doesn't ask there. */
+    /** Only the warehouse has the cancellation's note. */
     @ParameterizedTest
     @EnumSource
     void aCancelledOrderWhoseCardIsDeclinedStaysCancelled(Layout layout) {
         run(layout, shop -> {
-            takeDown(shop, PAYMENT);
+            shop.takeDown(PAYMENT);
             SeenOrder order = placeWith(shop, "tok_decline");
             Backups.Copy copy = shop.world.backups.take();
             cancel(shop, order);
@@ -41,7 +41,7 @@ class SameEndingTest {
 
     /** The copy has intake failing on the news of the decline. */
     @Test
-    void soDoesOneWhoseRejectionIntakeHadNotRead() {
+    void aCancelledOrderWhoseRejectionIntakeHadNotReadStaysCancelled() {
         run(Layout.TOGETHER, shop -> {
             shop.world.fleet.poison().failEvents("intake", true);
             SeenOrder order = placeWith(shop, "tok_decline");
@@ -57,7 +57,7 @@ class SameEndingTest {
 
     @ParameterizedTest
     @EnumSource
-    void andOneWhoseRenewalWasDeclinedUnheard(Layout layout) {
+    void aCancelledOrderWhoseRenewalWasDeclinedUnheardStaysCancelled(Layout layout) {
         run(layout, shop -> {
             SeenOrder order = stuckWithAnExpiredHold(shop);
             Backups.Copy copy = shop.world.backups.take();
@@ -84,17 +84,15 @@ class SameEndingTest {
             Backups.Copy copy = shop.world.backups.take();
             assertEnds(shop, order, "rejected");
             shop.world.providers.declineEveryCard(false);
-            shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
+            shop.world.backups.restore(copy, () -> shop.takeDown(PAYMENT));
             shop.awaitNodes();
             shop.idle(20);
-            assertThat(shop.backlog("stuck")).isEqualTo(1);
-            assertThat(shop.readOnce(order).getProblem()).isEqualTo("unavailable");
+            assertThat(shop.readOnce(order).getHttpStatus()).isEqualTo(503);
 
             assertEnds(shop, order, "rejected");
         });
     }
 
-    /** The same ledger could be that of a call in doubt which nobody has replayed, so the order stays stuck until somebody does. */
     @ParameterizedTest
     @ValueSource(strings = {"reserve", "book"})
     void aRejectedOrderCannotBeCancelled(String operation) {
@@ -113,14 +111,14 @@ class SameEndingTest {
             assertThat(shop.read(order).getStatus()).isEqualTo("rejected");
             restore(shop, copy);
 
-            assertOnlyAReplayEndsIt(shop, order);
+            assertRejectedForGood(shop, order);
         });
     }
 
-    /** It is pending in the copy, and gets stuck before payment can be asked. The card would pass if it were tried again. */
+    /** It is pending in the copy, and payment is down for longer than the budget. The card would pass if it were tried again. */
     @ParameterizedTest
     @EnumSource
-    void norCanOneWhoseDeclineIsKnownOnlyToAProviderThatIsDown(Layout layout) {
+    void anOrderWhoseDeclineIsKnownOnlyToAProviderThatIsDownCannotBeCancelled(Layout layout) {
         run(layout, shop -> {
             shop.world.providers.declineEveryCard(true);
             shop.fail("lose_reply authorize", "refuse lookup");
@@ -129,19 +127,19 @@ class SameEndingTest {
             Backups.Copy copy = shop.world.backups.take();
             assertEnds(shop, order, "rejected");
             shop.world.providers.declineEveryCard(false);
-            shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
+            shop.world.backups.restore(copy, () -> shop.takeDown(PAYMENT));
             shop.awaitNodes();
-            awaitStuck(shop, order);
+            shop.idle(20);
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             shop.heal();
-            assertOnlyAReplayEndsIt(shop, order);
+            assertRejectedForGood(shop, order);
         });
     }
 
     @ParameterizedTest
     @EnumSource
-    void norOneThatWasStuckInTheCopy(Provider turnsDown) {
+    void aRejectedOrderThatWasStuckInTheCopyCannotBeCancelled(Provider turnsDown) {
         run(Layout.TOGETHER, shop -> {
             shop.world.providers.put(WAREHOUSE, "stock/TEAPOT", "{'units':0}");
             shop.fail("refuse authorize");
@@ -151,7 +149,7 @@ class SameEndingTest {
             shop.heal();
             shop.intervene("replay", order);
             assertEnds(shop, order, "rejected");
-            shop.world.backups.restore(copy, () -> takeDown(shop, turnsDown));
+            shop.world.backups.restore(copy, () -> shop.takeDown(turnsDown));
             shop.awaitNodes();
             shop.idle(20);
 
@@ -165,7 +163,7 @@ class SameEndingTest {
     @ParameterizedTest
     @ValueSource(ints = {30, 400})
     void aConfirmedOrderKeepsItsHoldThroughAnOutageAfterTheRestore(int outageSeconds) {
-        List<String> ending = BeyondARestoreTest.outcome(SMALL, Plant.NONE, shop -> {
+        List<String> ending = Shop.outcome(SMALL, Plant.NONE, shop -> {
             shop.fail("lose_reply authorize", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
@@ -184,7 +182,7 @@ class SameEndingTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"reserve", "book"})
-    void aCancelledOneDoesNotStayStuck(String operation) {
+    void aCancelledOrderDoesNotStayStuck(String operation) {
         run(Layout.TOGETHER, shop -> {
             shop.fail("lose_reply " + operation, "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
@@ -203,7 +201,10 @@ class SameEndingTest {
             shop.fail("lose_reply authorize", "refuse lookup");
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             shop.idle(1);
-            restoreInAnOutage(shop, shop.world.backups.take(), 30);
+            shop.cutPower(() -> shop.takeDown(PAYMENT, WAREHOUSE));
+            shop.idle(30);
+            shop.heal();
+            shop.idle(SETTLING_SECONDS);
 
             assertThat(shop.read(order))
                     .extracting(SeenOrder::getStatus, SeenOrder::getHold)
@@ -241,7 +242,7 @@ class SameEndingTest {
             SeenOrder order = shop.place(1).getFirst().getOrders(0);
             Backups.Copy copy = shop.world.backups.take();
             assertEnds(shop, order, "confirmed");
-            shop.world.backups.restore(copy, () -> takeDown(shop, PAYMENT));
+            shop.world.backups.restore(copy, () -> shop.takeDown(PAYMENT));
             shop.awaitNodes();
             shop.fail("refuse authorize");
 
@@ -253,20 +254,16 @@ class SameEndingTest {
     }
 
     private static void restoreInAnOutage(Shop shop, Backups.Copy copy, int seconds) {
-        shop.world.backups.restore(
-                copy,
-                () -> Stream.of(Provider.values())
-                        .forEach(provider -> shop.world.providers.put(provider, "faults", "[{'fault':'refuse'}]")));
+        shop.world.backups.restore(copy, () -> shop.takeDown(PAYMENT, WAREHOUSE));
         shop.awaitNodes();
         shop.idle(seconds);
         shop.heal();
         shop.idle(SETTLING_SECONDS);
     }
 
-    private static void assertOnlyAReplayEndsIt(Shop shop, SeenOrder order) {
-        shop.idle(SETTLING_SECONDS);
-        assertThat(shop.intervene("cancel", order).getProblem()).isEqualTo("turned_down");
-        shop.intervene("replay", order);
+    private static void assertRejectedForGood(Shop shop, SeenOrder order) {
+        shop.awaitRecovery();
+        assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(409);
         assertEnds(shop, order, "rejected");
     }
 
@@ -295,10 +292,5 @@ class SameEndingTest {
         Exchange.Builder request = shop.world.shoppers.newOrder(Fleet.POISONED_CUSTOMER);
         request.getPlaceBuilder().setPaymentToken(token);
         return shop.ask(request).getOrders(0);
-    }
-
-    private static void takeDown(Shop shop, Provider down) {
-        shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
-        shop.world.providers.put(down == PAYMENT ? WAREHOUSE : PAYMENT, "faults", "[]");
     }
 }

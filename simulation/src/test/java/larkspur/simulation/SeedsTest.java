@@ -44,11 +44,14 @@ class SeedsTest {
                         "calls throttled",
                         "refusals by a proxy that had passed the call on",
                         "placing answered 503 backlog_full",
-                        "restores of all nodes",
+                        "restores that were announced",
+                        "rollbacks that were not announced",
+                        "twins of the cluster",
+                        "shards recovered",
                         "runs with short holds",
                         "runs with short holds and stepped clocks",
                         "replays while payment was down",
-                        "restarts with orders stuck",
+                        "power cuts with orders stuck",
                         "runs that ended with a replay");
     }
 

@@ -104,6 +104,27 @@ final class Shop {
         idle(5);
     }
 
+    void awaitRecovery() {
+        awaitNodes();
+        world.awaitRecovery();
+    }
+
+    /** Restores all nodes from the copy while the providers are healthy, and recovers them. */
+    void restore(Backups.Copy copy) {
+        world.backups.restore(copy, this::heal);
+        awaitRecovery();
+    }
+
+    /** All nodes lose power. The task runs once their last calls are over, and then they start again. */
+    void cutPower(Runnable whileDown) {
+        world.story.tell("all nodes lose power");
+        world.fleet.inService().forEach(world.fleet.cluster()::losePower);
+        world.simulation.runFor(Backups.UNTIL_ALL_IS_QUIET);
+        whileDown.run();
+        world.fleet.inService().forEach(world.fleet::startIfDead);
+        awaitNodes();
+    }
+
     /** A rolling restart onto a build whose payment handler throws on one customer's orders, or onto a fixed one. */
     void deploy(boolean poisoned) {
         for (int node : world.plan.founders()) {
@@ -164,6 +185,19 @@ final class Shop {
                 .toList();
     }
 
+    /** Places one order under these faults, and gives it a second to meet them. */
+    SeenOrder placeHeldUpBy(String... rules) {
+        fail(rules);
+        SeenOrder order = place(1).getFirst().getOrders(0);
+        idle(1);
+        return order;
+    }
+
+    /** Sends the same order under the same key. */
+    Exchange repeat(Exchange placing) {
+        return ask(Exchange.newBuilder().setCustomer(placing.getCustomer()).setPlace(placing.getPlace()));
+    }
+
     /** Replays or cancels an order, and returns the first answer. */
     Exchange intervene(String verb, SeenOrder order) {
         return intervene(verb, order, "action-" + world.clients.history().size());
@@ -187,6 +221,13 @@ final class Shop {
                             .filter(words -> Providers.operationsOf(provider).contains(words[1]))
                             .map(words -> "{'fault':'%s','operation':'%s'}".formatted(words[0], words[1]))
                             .collect(Collectors.joining(",", "[", "]")));
+        }
+    }
+
+    /** These providers refuse everything, and any other is healthy. */
+    void takeDown(Provider... down) {
+        for (Provider provider : Provider.values()) {
+            world.providers.put(provider, "faults", List.of(down).contains(provider) ? "[{'fault':'refuse'}]" : "[]");
         }
     }
 

@@ -1,11 +1,13 @@
 package larkspur.simulation;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,6 +24,8 @@ import larkspur.platform.Loop;
 final class Topic implements Plant {
     private static final String AWAY = "the broker is away";
 
+    private static final Set<FeedEvent.Kind> RECURRING =
+            Set.of(FeedEvent.Kind.ORDER_STUCK, FeedEvent.Kind.ORDER_REPLAYED, FeedEvent.Kind.PAYMENT_CAPTURE_FAILED);
     private static final String WAITS = "( order_stuck| order_replayed)*";
     private static final String AUTHORIZED = WAITS + " payment_authorized";
     private static final String RESERVED = AUTHORIZED + WAITS + " stock_reserved";
@@ -46,6 +50,7 @@ final class Topic implements Plant {
     /** Its one partition. */
     private final List<FeedEvent> log = new ArrayList<>();
 
+    private final Map<ByteString, List<FeedEvent>> numbered = new HashMap<>();
     private final Map<String, List<FeedEvent>> firstCopies = new HashMap<>();
     private final List<String> flaws = new ArrayList<>();
     private Loop outside;
@@ -101,14 +106,9 @@ final class Topic implements Plant {
 
     /** How the topic differs from these finished orders, in words. */
     List<String> differences(List<SeenOrder> orders) {
-        return differences(orders, 0);
-    }
-
-    /** Likewise, if it also tells of so many orders that a restore has lost. */
-    List<String> differences(List<SeenOrder> orders, int lost) {
         List<String> differences = new ArrayList<>(flaws);
-        if (orders() != orders.size() + lost) {
-            differences.add("The topic has " + orders() + " orders, not " + (orders.size() + lost));
+        if (orders() != orders.size()) {
+            differences.add("The topic has " + orders() + " orders, not " + orders.size());
         }
         for (SeenOrder order : orders) {
             List<FeedEvent> events = eventsOf(order);
@@ -170,18 +170,26 @@ final class Topic implements Plant {
 
     void append(FeedEvent event) {
         log.add(event);
-        List<FeedEvent> before =
-                firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
+        List<FeedEvent> before = numbered.computeIfAbsent(event.getOrder(), _ -> new ArrayList<>());
         int next = before.isEmpty() ? 1 : before.getLast().getSequence() + 1;
-        if (event.getSequence() == next) {
+        if (event.getSequence() == next || (event.getSequence() > next && allowsJumps)) {
+            jumps += event.getSequence() > next ? 1 : 0;
             before.add(event);
-        } else if (event.getSequence() > next && allowsJumps) {
-            before.add(event);
-            jumps++;
+            consume(event);
         } else if (before.contains(event)) {
             repeats++;
         } else {
             flaws.add("After " + before + " came " + event);
+        }
+    }
+
+    /** As a consumer does that skips the ids which it has had. */
+    private void consume(FeedEvent event) {
+        List<FeedEvent> had = firstCopies.computeIfAbsent(new OrderRef(event.getOrder()).id(), _ -> new ArrayList<>());
+        if (RECURRING.contains(event.getKind()) || had.stream().noneMatch(each -> each.getKind() == event.getKind())) {
+            had.add(event);
+        } else if (!allowsJumps) {
+            flaws.add("After " + had + " came another " + event);
         }
     }
 

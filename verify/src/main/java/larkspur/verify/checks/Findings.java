@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import larkspur.verify.evidence.OrderEvidence;
 
 /** How much was checked of each promise, how often it was broken, and the first few cases. For one thread. */
@@ -18,19 +19,20 @@ public final class Findings {
 
     private final Map<Promise, Count> counts = new EnumMap<>(Promise.class);
 
-    private final transient int mostExamples;
+    private final transient Consumer<Finding> listener;
 
     Findings() {
-        this(EXAMPLES);
+        this(_ -> {});
     }
 
-    Findings(int mostExamples) {
-        this.mostExamples = mostExamples;
+    /** @param listener hears of every case, and not only of the first few */
+    Findings(Consumer<Finding> listener) {
+        this.listener = listener;
     }
 
-    /** With nothing counted, and room for as many examples as this has. */
+    /** With nothing counted, and the same listener. */
     Findings blank() {
-        return new Findings(mostExamples);
+        return new Findings(listener);
     }
 
     public long checked(Promise promise) {
@@ -56,14 +58,19 @@ public final class Findings {
     }
 
     void flag(Promise promise, OrderEvidence order, String what) {
-        flag(promise, Words.of(order) + ": " + what);
+        flag(new Finding(promise, order.id(), Words.of(order) + ": " + what));
     }
 
     void flag(Promise promise, String what) {
-        Count count = countOf(promise);
+        flag(new Finding(promise, null, what));
+    }
+
+    private void flag(Finding finding) {
+        listener.accept(finding);
+        Count count = countOf(finding.promise());
         count.violations++;
-        if (count.examples.size() < mostExamples) {
-            count.examples.add(what);
+        if (count.examples.size() < EXAMPLES) {
+            count.examples.add(finding.text());
         }
     }
 
@@ -72,7 +79,7 @@ public final class Findings {
             Count ours = countOf(promise);
             ours.checked += theirs.checked;
             ours.violations += theirs.violations;
-            theirs.examples.stream().limit(mostExamples - ours.examples.size()).forEach(ours.examples::add);
+            theirs.examples.stream().limit(EXAMPLES - ours.examples.size()).forEach(ours.examples::add);
         });
     }
 

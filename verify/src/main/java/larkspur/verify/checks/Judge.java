@@ -4,6 +4,7 @@ import static larkspur.verify.checks.Promise.P21;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import larkspur.verify.evidence.CustomerEvidence;
 import larkspur.verify.evidence.Intent;
 import larkspur.verify.evidence.OrderEvidence;
@@ -32,8 +33,8 @@ public final class Judge {
     }
 
     /** For a caller that sets some findings aside, since the first few could then hide a later one. */
-    public static Judge keepingEveryExample(Terms terms) {
-        return new Judge(terms, new Tally(Integer.MAX_VALUE));
+    public static Judge reportingTo(Consumer<Finding> listener, Terms terms) {
+        return new Judge(terms, new Tally(listener));
     }
 
     public void judge(CustomerEvidence customer) {

@@ -1,6 +1,7 @@
 package larkspur.verify.checks;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,11 +16,11 @@ public final class Tally {
     final Unreached unreached = new Unreached();
 
     public Tally() {
-        this(Findings.EXAMPLES);
+        this(_ -> {});
     }
 
-    Tally(int mostExamples) {
-        findings = new Findings(mostExamples);
+    Tally(Consumer<Finding> listener) {
+        findings = new Findings(listener);
     }
 
     public void add(Tally other) {

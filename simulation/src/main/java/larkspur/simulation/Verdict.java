@@ -1,0 +1,95 @@
+package larkspur.simulation;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import larkspur.load.v1.Exchange;
+import larkspur.simulators.v1.Call;
+import larkspur.verify.checks.Finding;
+import larkspur.verify.checks.Terms;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a run that has come to rest: each of its histories by the checks of {@code verify}, and then all of them together. */
+final class Verdict {
+    /** While another shard has no leader, a shard may lack all but this part of its share of the backlog, since it has lent the rest. */
+    private static final int LEAST_PART_OF_A_SHARE = 20;
+
+    private final World world;
+    private final List<Long> replaysOfEverything;
+    private final Forks forks;
+    private final List<String> failures = new ArrayList<>();
+
+    Verdict(World world, List<Long> replaysOfEverything) {
+        this.world = world;
+        this.replaysOfEverything = replaysOfEverything;
+        this.forks = world.backups.forks();
+    }
+
+    /** Returns what is broken, in words. */
+    List<String> on(List<Exchange> history, List<Exchange> audit) {
+        List<Call> calls = world.providers.calls();
+        Dismissals dismissals = Dismissals.of(world.clients.dismissals(), calls);
+        Terms terms = terms(null);
+        forks.replacements()
+                .forEach(fork -> Evidence.words(
+                                Recollection.before(fork, forks, history, calls).judgeUnfinished(terms).stream())
+                        .forEach(finding -> failures.add("Before a restore, " + finding)));
+        Evidence kept = Recollection.of(forks, history, audit, calls);
+        failures.addAll(Evidence.words(Stream.concat(kept.judge(terms, world.story).stream(), earlyRefusals(kept))
+                .filter(finding -> !dismissals.explain(finding))));
+        failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
+        failures.addAll(dismissals.judge());
+        checkCrowding(kept);
+        checkLookUps(calls);
+        new Evidence(history, audit, calls).tellFirst(failures, world.story);
+        return failures;
+    }
+
+    /** Each refusal has a floor of its own, so one in a bad second lowers that of no other. */
+    private Stream<Finding> earlyRefusals(Evidence evidence) {
+        long share = world.plan.backlogLimit() / world.plan.shards();
+        Predicate<Exchange> whileLeaderless = refusal ->
+                world.plan.shards() > 1 && world.fleet.leaders().wasAShardOutOfReach(refusal.getAnsweredMicros());
+        return Stream.concat(
+                evidence.judgeRefusals(whileLeaderless.negate(), terms(new Terms.BacklogLimit(share, 0))).stream(),
+                evidence
+                        .judgeRefusals(
+                                whileLeaderless,
+                                terms(new Terms.BacklogLimit(Math.ceilDiv(share, LEAST_PART_OF_A_SHARE), 0)))
+                        .stream());
+    }
+
+    private void checkCrowding(Evidence evidence) {
+        long pending = Crowding.peak(evidence.history());
+        if (pending > world.plan.backlogLimit()) {
+            failures.add("P9: " + pending + " orders were pending at once, past the backlog limit");
+        }
+    }
+
+    /** Outside a recovery, the only look-up is the one that closes the key of a call in doubt. */
+    private void checkLookUps(List<Call> calls) {
+        calls.stream()
+                .filter(call ->
+                        call.getOperation().equals("lookup") && call.getClose().isEmpty())
+                .filter(call -> !forks.closures().mayBeRecovering(call.getCustomer(), call.getReceivedMicros()))
+                .filter(call -> forks.all().stream()
+                        .noneMatch(fork -> fork.kind() == Fork.Kind.TWIN && fork.mayHaveSent(call.getReceivedMicros())))
+                .findFirst()
+                .ifPresent(call -> failures.add("Order " + call.getOrder() + " was looked up with no call in doubt"));
+    }
+
+    /** No node counts as having started during the run, so no order may ever read {@code charge: unknown}. */
+    private Terms terms(Terms.@Nullable BacklogLimit floor) {
+        return new Terms(
+                Duration.ZERO,
+                false,
+                world.plan.retryBudget(),
+                null,
+                floor,
+                0L,
+                replaysOfEverything,
+                world.providers.stock());
+    }
+}
