@@ -140,14 +140,6 @@ test("a feed that is behind raises an alarm with its cause", () => {
   assert.equal(alarm.detail, "Authentication failed");
 });
 
-test("an order whose charge is being checked is never called uncharged, and is followed", () => {
-  for (const status of ["pending", "stuck", "replaying", "confirmed", "rejected", "cancelled"]) {
-    const order = { ...ORDER, status, charge: "unknown" };
-    assert.match(aboutMoney(order), /^We're checking .* whether your card was charged\.$/);
-    assert.ok(mayChange(order));
-  }
-});
-
 test("a charge that failed is followed, since a replay can still make it", () => {
   assert.ok(mayChange({ ...ORDER, status: "confirmed", charge: "failed" }));
 });

@@ -114,22 +114,18 @@ describe("with a long retry budget", () => {
     assert.equal(await showing(page, "We can't reach the shop"), 0);
   });
 
-  test("an expired hold and a charge that is being checked have words of their own", async () => {
+  test("an expired hold has words of its own, also on an order whose basket was lost", async () => {
     const order = await cluster.place("wanda");
     const stuck = { ...order, status: "stuck", step: "stock", hold: "unknown" };
-    const orders = [
-      { ...stuck, id: "expired", reason: "hold_expired" },
-      { ...stuck, id: "checked", status: "pending", charge: "unknown" },
-    ];
+    const orders = [{ ...stuck, id: "expired", reason: "hold_expired", lines: [], ship_to: null }];
     const page = await browser.open("about:blank", PHONE);
     await page.route("**/orders?*", (route) => route.fulfill({ json: { orders, next_cursor: null } }));
     await page.route("**/orders/*", () => {});
     await page.goto(`${cluster.url(2)}/orders#token=${cluster.token("wanda")}`);
 
     await sees(page, /longer than a hold on your card lasts.*new hold/);
-    await sees(page, "whether your card was charged");
     assert.equal(await showing(page, UNCHARGED), 1);
-    await inspect(page, "orders-checking");
+    await inspect(page, "orders-expired");
   });
 });
 

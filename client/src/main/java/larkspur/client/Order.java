@@ -57,7 +57,7 @@ public record Order(
         CHARGED,
         FAILED,
 
-        /** Most nodes of its shard have restarted together, and the order has yet to be checked with the providers. */
+        /** Only nodes of release 0.3.0 and earlier say this, while they check an order with the providers after a restart. */
         UNKNOWN
     }
 

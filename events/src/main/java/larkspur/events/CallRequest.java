@@ -80,7 +80,10 @@ public record CallRequest(
     /** With one provider's word alone, an old copy of the store could book an order that was cancelled since, or cancel one that was charged. */
     @Override
     public boolean needsBothFences(Call.Operation operation) {
-        return mayBeBooked || operation == Operation.BOOK || operation == Operation.CAPTURE;
+        return mayBeBooked
+                || operation == Operation.BOOK
+                || operation == Operation.CAPTURE
+                || (operation == Operation.UNBOOK && reason == null);
     }
 
     public static CallRequest read(RecordReader record) {

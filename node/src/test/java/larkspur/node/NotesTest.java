@@ -150,6 +150,7 @@ class NotesTest {
 
         assertThat(bench.read(order).getStatus()).isEqualTo(Status.CANCELLED);
         assertThat(bench.shipping.calls).map(Sent::of).containsExactly(book.key());
+        assertThat(bench.shipping.calls).allMatch(unbook -> unbook.call().needsBothFences());
         assertThat(bench.payment.calls).isEmpty();
     }
 

@@ -42,9 +42,7 @@ export function isFinal(order) {
 
 /** A final order still changes until its money is charged or let go. An operator can replay a charge that failed. */
 export function mayChange(order) {
-  return order.status === "confirmed"
-    ? order.charge !== "charged"
-    : !isFinal(order) || order.hold !== "none" || order.charge === "unknown";
+  return order.status === "confirmed" ? order.charge !== "charged" : !isFinal(order) || order.hold !== "none";
 }
 
 /** The tone, a word or two for the badge, and what is going on. */
@@ -64,10 +62,6 @@ export function standing(order) {
     case "stuck":
       return { tone: "warn", badge: "Paused", headline: "We've paused your order." };
     default:
-      // Its step may be out of date too.
-      if (order.charge === "unknown") {
-        return { tone: "busy", badge: "Checking", headline: "We're checking where your order stands." };
-      }
       return reason
         ? { tone: "warn", badge: "Delayed", headline: reason }
         : { tone: "busy", badge: "In progress", headline: WORKING[order.step] ?? "We're working on your order." };

@@ -141,8 +141,7 @@ record Replaying(OpenStep step) {
         CallRequest request = done.request();
         if (request == null) {
             step.announceParked(
-                    Reason.HOLD_EXPIRED,
-                    "version 0.1.0 kept no payment token to authorize again with; cancel the order");
+                    Reason.HOLD_EXPIRED, "no payment token was kept to authorize again with; cancel the order");
         } else if (step.replay > step.hold.heldInReplay()) {
             renew(done.madeKey(), request);
         } else {
