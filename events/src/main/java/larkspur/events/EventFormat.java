@@ -11,6 +11,7 @@ import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderPlaced;
+import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
@@ -27,6 +28,7 @@ import larkspur.events.OrderEvent.Undeliverable;
 import larkspur.events.v1.Event;
 import larkspur.events.v1.Parked;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
 import larkspur.rules.Bytes;
 import larkspur.rules.Subject;
@@ -55,6 +57,8 @@ final class EventFormat {
                         .setKeyDigest(keyDigest);
             case OrderConfirmed(long total, String currency) ->
                 out.getOrderConfirmedBuilder().setTotal(total).setCurrency(currency);
+            case OrderRecovered(RecoveryOutcome outcome) ->
+                out.setOrderRecovered(outcome.toBuilder().setBasket(basket));
             case OrderCancelled _ -> out.getOrderCancelledBuilder();
             case NoteWanted(Decision decision, long number, ByteString keyDigest, boolean mayBeBooked) ->
                 out.getNoteWantedBuilder()
@@ -122,6 +126,7 @@ final class EventFormat {
         subject.learn(in.getOrderPlaced().getBasket(), "");
         subject.learn(in.getPaymentAuthorized().getBasket(), "");
         subject.learn(in.getStockReserved().getBasket(), "");
+        subject.learn(in.getOrderRecovered().getBasket(), "");
         Parked parked = in.hasStepParked() ? in.getStepParked() : in.getFollowUpParked();
         return switch (in.getKindCase()) {
             case ORDER_PLACED ->
@@ -134,6 +139,7 @@ final class EventFormat {
                 new OrderConfirmed(
                         in.getOrderConfirmed().getTotal(),
                         in.getOrderConfirmed().getCurrency());
+            case ORDER_RECOVERED -> new OrderRecovered(in.getOrderRecovered());
             case ORDER_CANCELLED -> new OrderCancelled();
             case NOTE_WANTED ->
                 new NoteWanted(

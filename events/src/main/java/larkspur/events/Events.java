@@ -13,6 +13,7 @@ import larkspur.events.OrderEvent.Noted;
 import larkspur.events.OrderEvent.OrderCancelled;
 import larkspur.events.OrderEvent.OrderConfirmed;
 import larkspur.events.OrderEvent.OrderPlaced;
+import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderEvent.OutOfStock;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.PaymentAuthorized;
@@ -32,6 +33,7 @@ import larkspur.rules.Message;
 public final class Events {
     private static final Map<Class<? extends OrderEvent>, KindCase> KINDS = Map.ofEntries(
             Map.entry(OrderPlaced.class, KindCase.ORDER_PLACED),
+            Map.entry(OrderRecovered.class, KindCase.ORDER_RECOVERED),
             Map.entry(OrderConfirmed.class, KindCase.ORDER_CONFIRMED),
             Map.entry(OrderCancelled.class, KindCase.ORDER_CANCELLED),
             Map.entry(PaymentAuthorized.class, KindCase.PAYMENT_AUTHORIZED),

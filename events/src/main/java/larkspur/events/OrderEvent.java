@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.OptionalLong;
 import larkspur.events.v1.Reason;
+import larkspur.events.v1.RecoveryOutcome;
 import larkspur.events.v1.Step;
 import larkspur.rules.Message;
 import larkspur.rules.Subject;
@@ -67,6 +68,9 @@ public sealed interface OrderEvent extends Message.Payload {
             return Steps.replayedKind(step).getNumber();
         }
     }
+
+    /** Recovery has decided the order. Each step passes this on to the others. */
+    record OrderRecovered(RecoveryOutcome outcome) implements OrderEvent {}
 
     // From payment.
     record PaymentAuthorized(long holdExpiresAt) implements OrderEvent {}

@@ -52,6 +52,9 @@ final class LoneNode {
     /** Stands for the service in the rows of slots, whose tables are written as R for records and S for bodies. */
     private static final String SLOTS = "slots";
 
+    /** Stands for the service in the row of the group's fence, without which the rows would be an earlier release's. */
+    private static final String GROUP = "group";
+
     private static final HexFormat HEX = HexFormat.of();
 
     private final Simulation simulation = new Simulation(1);
@@ -156,6 +159,9 @@ final class LoneNode {
                                 rows.add(String.join(" ", service, "" + table, hex(key.substring(1)), hex(value))));
             }
         }
+        ByteString fence = ByteString.copyFromUtf8("f");
+        rows.add(String.join(
+                " ", GROUP, "G", hex(fence), hex(led.get(firstByte(GROUP, 'G').concat(fence)))));
         return rows;
     }
 
@@ -216,6 +222,9 @@ final class LoneNode {
     }
 
     private static ByteString firstByte(String service, char table) {
+        if (service.equals(GROUP)) {
+            return Bytes.ofByte(0);
+        }
         if (service.equals(SLOTS)) {
             return Bytes.ofByte(table == 'R' ? Slots.RECORDS : Slots.BODIES);
         }

@@ -105,13 +105,8 @@ public final class HttpProvider implements Provider {
     }
 
     @Override
-    public void closeAndLookUp(Subject order, Call call, Origin origin, Consumer<Answer> callback) {
-        lookUp(
-                order,
-                call.key().text(new OrderRef(order.key()).id(), call.operation()),
-                headersOf(origin),
-                verdicts::list,
-                callback);
+    public void closeAndLookUp(Subject order, String key, Origin origin, Consumer<Answer> callback) {
+        lookUp(order, key, headersOf(origin), verdicts::list, callback);
     }
 
     @Override

@@ -243,7 +243,7 @@ class HttpProviderTest {
         Provider provider = answering(new HttpClient.NotSent("down"));
         provider.send(ORDER, AUTHORIZE, ORIGIN, answers::add);
         provider.close(ORDER, AUTHORIZE, new Origin("caller", "later"), answers::add);
-        provider.closeAndLookUp(ORDER, AUTHORIZE, new Origin("other", "later"), answers::add);
+        provider.closeAndLookUp(ORDER, "key", new Origin("other", "later"), answers::add);
         provider.lookUp(ORDER, answers::add);
         assertThat(sent)
                 .map(request -> request.headers().get("caller") + " "

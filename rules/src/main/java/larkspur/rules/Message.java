@@ -64,6 +64,11 @@ public final class Message {
         return replay;
     }
 
+    /** See {@link Envelope#getSuperseded}. */
+    public boolean isSuperseded() {
+        return envelope != null && envelope.getSuperseded();
+    }
+
     /** Whether its subscriber has set it aside before. */
     public boolean isRepeated() {
         return envelope != null && envelope.getSetAside();

@@ -33,6 +33,11 @@ public interface Service {
      */
     void onEvent(Transaction tx, Message event);
 
+    /** Present if recovery replaces the service's unfinished work. Any other service gets each event as if nothing had happened. */
+    default Optional<Recoverable> recovery() {
+        return Optional.empty();
+    }
+
     /** An event has been parked. It stays until {@link Transaction#takeParked}. If this throws, it is tried again instead. */
     void onParked(Transaction tx, Message event, String error);
 

@@ -14,6 +14,7 @@ import larkspur.saga.fence.Region;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
 import larkspur.saga.messaging.SiblingGroups;
+import larkspur.saga.recovery.GroupRecovery;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
 import larkspur.saga.transactions.Header;
@@ -26,6 +27,7 @@ import larkspur.saga.transactions.Surroundings;
  */
 final class GroupRuntime implements Store.Leader {
     final SiblingGroups siblings;
+    final GroupRecovery recovery;
     private final GroupStore group;
     private final List<ServiceRuntime> services;
 
@@ -67,6 +69,10 @@ final class GroupRuntime implements Store.Leader {
                 services.stream().map(service -> service.store).toList(), others, router);
         group.slots().recover(number -> numbered(number).dispatcher()::recover);
         services.forEach(ServiceRuntime::start);
+        this.recovery =
+                new GroupRecovery(services.stream().map(ServiceRuntime::asPart).toList(), siblings, router);
+        services.forEach(service -> service.startRecovery(others, router, store.isColdStart()));
+        recovery.start();
     }
 
     boolean isCurrent() {

@@ -182,6 +182,10 @@ public final class Saga {
             runtime.outbox.acknowledge(message.getReceipt());
         } else if (message.hasStatement()) {
             hear(id, message.getStatement());
+        } else if (message.hasRecoveryRequest()) {
+            led(placement.groupOf(id)).ifPresent(group -> group.recovery.serve(from, message.getRecoveryRequest()));
+        } else if (message.hasRecoveryReply() && runtime != null) {
+            runtime.take(message.getRecoveryReply());
         } else if (message.hasBequest()) {
             inheritance(id).take(message.getBequest());
         } else if (message.hasQuestion() && requests != null) {

@@ -2,25 +2,31 @@ package larkspur.saga;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import larkspur.platform.Loop;
 import larkspur.rules.Call;
 import larkspur.rules.Message;
+import larkspur.rules.RecoveryRules;
 import larkspur.rules.Service;
 import larkspur.rules.v1.Envelope;
 import larkspur.saga.calls.Dispatcher;
 import larkspur.saga.calls.InheritedVerdicts;
+import larkspur.saga.calls.LedgerSource;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.flow.Share;
 import larkspur.saga.messaging.Inbox;
 import larkspur.saga.messaging.LocalDelivery;
 import larkspur.saga.messaging.Outbox;
 import larkspur.saga.messaging.Roster;
+import larkspur.saga.recovery.DroppedWork;
+import larkspur.saga.recovery.ShardRecovery;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.GroupStore;
 import larkspur.saga.transactions.ServiceStore;
 import larkspur.saga.transactions.Slot;
 import larkspur.saga.transactions.StoreId;
 import larkspur.saga.transactions.Surroundings;
+import larkspur.saga.v1.RecoveryReply;
 import org.jspecify.annotations.Nullable;
 
 /** One service at work during one term: its store, with the outbox, the inbox and the calls that belong to it. */
@@ -46,6 +52,8 @@ final class ServiceRuntime implements ServiceStore.Outputs {
     final Outbox outbox;
     final Inbox inbox;
     private final @Nullable Dispatcher dispatcher;
+    private final List<LedgerSource> ledgers;
+    private @Nullable ShardRecovery recovery;
 
     ServiceRuntime(
             Surroundings world,
@@ -58,6 +66,7 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         this.store = new ServiceStore(world, setup.id(), group, participant.service(), setup.share(), this);
         this.outbox = new Outbox(store, router, local, setup.subscribers(), setup.roster());
         this.inbox = new Inbox(store, router);
+        this.ledgers = participant.ledgers();
         this.dispatcher = participant
                 .outlet()
                 .map(outlet -> new Dispatcher(store, outlet, providers, router, setup.inherited()))
@@ -83,6 +92,24 @@ final class ServiceRuntime implements ServiceStore.Outputs {
             store.header().saveClockAfter(CLOCK_AGE_WHEN_BUSY);
         }
         store.seal();
+    }
+
+    DroppedWork.Part asPart() {
+        return new DroppedWork.Part(store, inbox, outbox, Optional.ofNullable(dispatcher));
+    }
+
+    /** If this service has the rules for it. The others are one store of each of the shard's other groups. */
+    void startRecovery(List<StoreId> others, LeaderRouter router, boolean coldStart) {
+        if (store.service().recovery().orElse(null) instanceof RecoveryRules rules) {
+            recovery = new ShardRecovery(store, rules, ledgers, others, router);
+            recovery.start(coldStart);
+        }
+    }
+
+    void take(RecoveryReply reply) {
+        if (recovery != null) {
+            recovery.take(reply);
+        }
     }
 
     boolean hasProvider() {
@@ -151,6 +178,9 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         store.noteAwake();
         store.fence().closeIfMarked();
         store.header().saveClockAfter(CLOCK_AGE_WHEN_IDLE);
+        if (recovery != null) {
+            recovery.upkeep();
+        }
         boolean busy = store.fence().isWorking() && work();
         // On a common beat, so that an idle node wakes once for all its stores.
         Loop loop = store.world().loop();

@@ -298,7 +298,7 @@ class LoyaltyTest {
         }
 
         @Override
-        public void closeAndLookUp(Subject subject, Call call, Origin origin, Consumer<Answer> callback) {
+        public void closeAndLookUp(Subject subject, String key, Origin origin, Consumer<Answer> callback) {
             lookUp(subject, callback);
         }
 

@@ -65,16 +65,6 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
         this.bytes = task.bytes();
     }
 
-    static Result resultOf(Answer answer) {
-        return switch (answer) {
-            case Provider.Decided _, Provider.Listed _, Provider.Invalid _ -> Result.ANSWERED;
-            case Provider.Blocked _ -> Result.LOOKED_UP;
-            case Provider.Throttled _ -> Result.THROTTLED;
-            case Provider.Refused _, Provider.InDoubt _, Provider.Unusable _ -> Result.FAILED;
-            case Provider.Fenced _ -> Result.UNUSED;
-        };
-    }
-
     @Override
     public void run() {
         if (stage == Stage.FINISHED) {
@@ -206,7 +196,7 @@ final class CallAttempt implements Runnable, Consumer<Answer> {
             task.call = task.call.withDoubt(true);
         }
         Outcome outcome = outcomeOf(answer, lookedUp);
-        Result result = outcome instanceof Outcome.Failed ? Result.FAILED : resultOf(answer);
+        Result result = outcome instanceof Outcome.Failed ? Result.FAILED : Provider.resultOf(answer);
         if (result == Result.FAILED && store.hasStalledSince(startMillis)) {
             // A call that ran out of time or lost its connection while this node stood still is no failure of the
             // provider's.

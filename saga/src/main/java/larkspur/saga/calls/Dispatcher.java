@@ -4,11 +4,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import larkspur.platform.Loop;
 import larkspur.rules.Call;
 import larkspur.rules.Caller;
 import larkspur.rules.RecordReader;
+import larkspur.rules.Subject;
 import larkspur.saga.calls.Task.Place;
 import larkspur.saga.flow.CatchUp;
 import larkspur.saga.flow.Share;
@@ -146,6 +148,29 @@ public final class Dispatcher {
             more |= giveUpWaiting(queue);
         }
         return more;
+    }
+
+    public boolean hasCallsInFlight() {
+        return !store.slots().pinsOf(store.number()).isEmpty();
+    }
+
+    /** Removes some of the waiting calls whose tasks have numbers up to the given one. Returns false if there was none. */
+    public boolean dropWaiting(long lastTask, int most, BiConsumer<Subject, Call> onDropped) {
+        List<Task> dropped = new ArrayList<>();
+        arrivals.removeIf(task -> task.place.number() <= lastTask && dropped.add(task));
+        for (Lanes lanes : operations) {
+            for (TaskQueue queue : lanes.queues) {
+                // No call is made meanwhile, so later tasks are first attempts, which lie behind the earlier ones.
+                for (Task task = queue.peek();
+                        task != null && task.place.number() <= lastTask && dropped.size() < most;
+                        task = queue.peek()) {
+                    queue.remove(task);
+                    dropped.add(task);
+                }
+            }
+        }
+        dropped.forEach(task -> onDropped.accept(store.slots().current(task.subject), task.call));
+        return !dropped.isEmpty();
     }
 
     public void deposed() {

@@ -9,6 +9,7 @@ import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.fence.Origin;
 import larkspur.saga.fence.Region;
+import larkspur.saga.gate.Gate;
 
 /** An outside system. Each method makes one request, never repeats it, and calls back once, later, on the loop. */
 public interface Provider {
@@ -21,8 +22,8 @@ public interface Provider {
     /** Asks for all the subject's verdicts, which are {@link Listed}. */
     void lookUp(Subject subject, Consumer<Answer> callback);
 
-    /** The same, but it first closes the call's key. */
-    void closeAndLookUp(Subject subject, Call call, Origin origin, Consumer<Answer> callback);
+    /** The same, but it first closes the key. */
+    void closeAndLookUp(Subject subject, String key, Origin origin, Consumer<Answer> callback);
 
     /** The regions that have the subjects which this object is used for. */
     default List<Region> regions() {
@@ -40,6 +41,17 @@ public interface Provider {
     /** The {@linkplain larkspur.saga.gate.Traits traits} of a call. It makes no request. */
     default int[] traitsOf(Subject subject, Call call) {
         return new int[0];
+    }
+
+    /** What the answer tells the provider's gate. */
+    static Gate.Result resultOf(Answer answer) {
+        return switch (answer) {
+            case Decided _, Listed _, Invalid _ -> Gate.Result.ANSWERED;
+            case Blocked _ -> Gate.Result.LOOKED_UP;
+            case Throttled _ -> Gate.Result.THROTTLED;
+            case Refused _, InDoubt _, Unusable _ -> Gate.Result.FAILED;
+            case Fenced _ -> Gate.Result.UNUSED;
+        };
     }
 
     /** How a request ended. A timeout is not a no. */

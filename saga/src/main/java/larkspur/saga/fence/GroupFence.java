@@ -49,6 +49,7 @@ public final class GroupFence {
     private Fence fence;
     private State state;
     private boolean holdsAll;
+    private boolean upgrading;
     private String siblingsClosedReason = "";
     private boolean awaitsSiblings;
 
@@ -72,12 +73,14 @@ public final class GroupFence {
         this.lineage = lineage;
         this.beganNanos = loop.nanoTime();
         Optional<StoredFence> stored = FenceRow.read(store);
+        // An earlier release's data may be a backup, so its upgrade is a recovery, with a timeline of its own.
         this.row = stored.orElseGet(() -> StoredFence.newBuilder()
                 .setLineage(lineage.id())
-                .setFence(new Fence(0, hasData ? 2 : 1, random.nextLong()).text())
+                .setFence(new Fence(hasData ? 1 : 0, hasData ? 2 : 1, random.nextLong()).text())
                 .setUpgrading(hasData)
                 .build());
         this.fence = Fence.parse(row.getFence());
+        this.upgrading = row.getUpgrading();
         this.state = row.getClosedReason().isEmpty() ? State.OPEN : State.CLOSED;
         this.regions = called.stream()
                 .map(region -> new RegionFence(this, loop, region, callerPrefix() + id.name() + "/" + region.name()))
@@ -109,7 +112,7 @@ public final class GroupFence {
 
     /** Whether the group may make calls, do background work, and pass events to other groups. */
     public boolean isWorking() {
-        return isOpen() && !awaitsSiblings;
+        return isOpen() && !awaitsSiblings && !upgrading;
     }
 
     /** Whether every region {@linkplain RegionFence#isHeld holds} the latest fence, as is usual. */
@@ -156,13 +159,18 @@ public final class GroupFence {
         return row.getLineage() + "/s" + id.shard() + "/";
     }
 
-    /** Whether the group has data of a release before fences, whose open orders have not been recovered yet. */
+    /** Whether the group has data of a release before fences, whose outstanding work recovery has yet to take. */
     public boolean isUpgrading() {
-        return row.getUpgrading();
+        return upgrading;
     }
 
+    /** The group works once this has committed. */
     public void finishUpgrade() {
         save(row.toBuilder().setUpgrading(false));
+        store.whenCommitted(() -> {
+            upgrading = false;
+            changed();
+        });
     }
 
     /** Whether a request had better wait, since a provider may be about to show that the group's data is old. */

@@ -4,8 +4,12 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
 import larkspur.rules.Bytes;
 import larkspur.rules.Message;
+import larkspur.rules.Recoverable;
 import larkspur.rules.Service;
 import larkspur.rules.Table;
 import larkspur.rules.UnreadableException;
@@ -20,6 +24,7 @@ import larkspur.saga.v1.Delivery;
 import larkspur.saga.v1.FailedEvent;
 import larkspur.saga.v1.Receipt;
 import larkspur.saga.v1.SagaMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands each event to the service exactly once. It remembers one number for each sender, the last batch taken, and writes it
@@ -42,18 +47,22 @@ public final class Inbox {
     private final ServiceStore store;
     private final LeaderRouter router;
     private final Service service;
+    private final @Nullable Recoverable recovery;
     private boolean mayHaveFailed = true;
 
     public Inbox(ServiceStore store, LeaderRouter router) {
         this.store = store;
         this.router = router;
         this.service = store.service();
+        this.recovery = service.recovery().orElse(null);
     }
 
     /** Takes a batch from another Raft group, and acknowledges it once it has committed here. */
     public void receive(int fromNode, Delivery delivery) {
         // If the predecessor was lost, or died with a leader, moving the mark past it would skip it for good.
-        if (!store.fence().isWorking() || delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
+        if (!store.fence().isWorking()
+                || delivery.getTimeline() < store.header().recoveredIn()
+                || delivery.getPredecessor() > markOf(delivery.getSenderNumber())) {
             turnDown(router, fromNode, store.id(), delivery);
             return;
         }
@@ -106,9 +115,18 @@ public final class Inbox {
 
     private void handle(Message given, int earlierFailures) {
         Message event = given.about(store.slots().current((Slot) given.subject()));
+        if (recovery != null && event.isSuperseded()) {
+            return;
+        }
         RuntimeException failure = store.attempt(tx -> {
-            service.onEvent(tx, event);
-            store.world().drill().onEvent(store.id().service(), event.subject().key());
+            if (recovery != null && recovery.isOutcome(event)) {
+                recovery.onOutcome(tx, event);
+            } else {
+                service.onEvent(tx, event);
+                store.world()
+                        .drill()
+                        .onEvent(store.id().service(), event.subject().key());
+            }
         });
         if (failure != null) {
             setAside(event, earlierFailures, failure);
@@ -156,6 +174,24 @@ public final class Inbox {
                     service.onParked(tx, event, Failures.describe(failure));
                 })
                 == null;
+    }
+
+    /** Removes some of the events that wait for another try, but none without a subject. Returns where to go on. */
+    public Optional<ByteString> dropFailed(ByteString from, Consumer<Message> onDropped) {
+        SequencedMap<ByteString, Envelope> found = new LinkedHashMap<>();
+        FAILED.scan(store.rows(), ByteString.EMPTY, from, (key, failed) -> {
+            found.put(key, failed.getEvent());
+            return found.size() < RETRIES_AT_A_TIME;
+        });
+        found.forEach((key, event) -> {
+            if (!event.getSubject().isEmpty()) {
+                FAILED.delete(store.rows(), key);
+                onDropped.accept(open(event));
+            }
+        });
+        return found.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Bytes.next(found.lastEntry().getKey()));
     }
 
     /** Returns whether more are due. */

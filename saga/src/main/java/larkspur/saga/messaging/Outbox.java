@@ -115,6 +115,15 @@ public final class Outbox {
         }
     }
 
+    /** Hands some stored batches to the subscribers that share this store's log, and returns whether they have had all. */
+    public boolean serveNeighbours() {
+        boolean served = true;
+        for (Relay relay : relays) {
+            served &= relay.serveIfNeighbour();
+        }
+        return served;
+    }
+
     public void upkeep() {
         roster.update(store.id().shard(), header);
         relays.forEach(Relay::upkeep);
@@ -142,11 +151,15 @@ public final class Outbox {
         return committed;
     }
 
-    List<Message> read(long sequence) {
+    public List<Message> read(long sequence) {
         Batch batch =
                 Objects.requireNonNull(BATCHES.get(store.rows(), Bytes.of(sequence)), "the outbox has lost a batch");
 
+        boolean superseded = sequence <= header.superseded();
         return batch.getEventsList().stream()
+                .map(event -> superseded && !event.getSubject().isEmpty()
+                        ? event.toBuilder().setSuperseded(true).build()
+                        : event)
                 .map(event -> new Message(store.slots().of(event.getSubject()), event))
                 .toList();
     }

@@ -112,6 +112,14 @@ public final class Relay {
         catchUp();
     }
 
+    /** Returns false if the subscriber shares the sender's log, and still lacks a batch. */
+    boolean serveIfNeighbour() {
+        if (neighbour != null) {
+            catchUp();
+        }
+        return neighbour == null || !mayAdvance();
+    }
+
     void upkeep() {
         if (turnedDown || (!unacknowledged.isEmpty() && hasGoneAstray())) {
             router.doubt(subscriber);
@@ -140,6 +148,7 @@ public final class Relay {
                         unacknowledged.isEmpty()
                                 ? mark()
                                 : unacknowledged.getLast().sequence())
+                .setTimeline(store.fence().fence().timeline())
                 .setSenderNumber(store.number());
     }
 

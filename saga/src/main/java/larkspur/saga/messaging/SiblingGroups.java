@@ -61,6 +61,15 @@ public final class SiblingGroups {
         }
     }
 
+    public boolean hasHeardAll() {
+        return heard.size() == siblings.size();
+    }
+
+    /** Whether the group is older than another, which no recovery can mend. */
+    public boolean hasForgottenEvents() {
+        return stores.stream().anyMatch(this::hasForgotten);
+    }
+
     private boolean hasForgotten(ServiceStore own) {
         Header header = own.header();
         return header.hasLostEvents()

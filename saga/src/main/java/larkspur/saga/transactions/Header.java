@@ -41,6 +41,8 @@ public final class Header {
     private long lastBatch;
     private long trimmed;
     private long lastTask;
+    private long superseded;
+    private int recoveredIn;
     private int services;
     private List<Integer> upgradedNodes;
     private boolean changed;
@@ -62,6 +64,8 @@ public final class Header {
         this.trimmed = row.getOutbox().getTrimmed();
 
         this.lastTask = row.getLastTask();
+        this.superseded = row.getOutbox().getSuperseded();
+        this.recoveredIn = row.getRecoveredIn();
         this.services = row.getServices();
         this.upgradedNodes = row.getUpgradedNodesList();
         this.lostEvents = row.getLostEvents() || row.getOutbox().getStoppedCount() > 0;
@@ -162,6 +166,26 @@ public final class Header {
         }
     }
 
+    /** Recovery has replaced the work that the batches up to this one ask for. */
+    public long superseded() {
+        return superseded;
+    }
+
+    public int recoveredIn() {
+        return recoveredIn;
+    }
+
+    /** Recovery is about to replace all the work that the store has asked for, or has been asked for before this timeline. */
+    public void supersede(int timeline) {
+        change();
+        superseded = lastBatch;
+        recoveredIn = Math.max(recoveredIn, timeline);
+    }
+
+    public long lastTask() {
+        return lastTask;
+    }
+
     public long nextTask() {
         change();
         return ++lastTask;
@@ -182,7 +206,11 @@ public final class Header {
         StoreHeader.Builder row = StoreHeader.newBuilder()
                 .setFormat(FORMAT)
                 .setElapsedMillis(savedMillis)
-                .setOutbox(OutboxBounds.newBuilder().setTrimmed(trimmed).setLast(lastBatch))
+                .setOutbox(OutboxBounds.newBuilder()
+                        .setTrimmed(trimmed)
+                        .setLast(lastBatch)
+                        .setSuperseded(superseded))
+                .setRecoveredIn(recoveredIn)
                 .setLastTask(lastTask)
                 .setServices(services)
                 .addAllUpgradedNodes(upgradedNodes)

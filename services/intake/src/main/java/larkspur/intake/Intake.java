@@ -26,9 +26,11 @@ import larkspur.intake.operator.OrderActions;
 import larkspur.intake.orders.DatedKeys;
 import larkspur.intake.orders.DeadLetters;
 import larkspur.intake.orders.KeyEpochs;
+import larkspur.intake.orders.OrderRecovery;
 import larkspur.intake.orders.Progress;
 import larkspur.intake.orders.StoredOrder;
 import larkspur.intake.orders.Storefront;
+import larkspur.intake.orders.Withholding;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
@@ -38,6 +40,7 @@ import larkspur.intake.v1.Verb;
 import larkspur.rules.Answerer;
 import larkspur.rules.Layout;
 import larkspur.rules.Message;
+import larkspur.rules.Recoverable;
 import larkspur.rules.RecoveryRow;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
@@ -55,6 +58,7 @@ public final class Intake implements Answerer<Request, Reply> {
 
     private final BulkJobs jobs;
     private final Chores chores;
+    private final Optional<Recoverable> recovery = Optional.of(new OrderRecovery());
     private Duration keyWindow;
 
     /**
@@ -111,6 +115,7 @@ public final class Intake implements Answerer<Request, Reply> {
                         KindCase.ORDER_CONFIRMED,
                         KindCase.ORDER_CANCELLED,
                         KindCase.NOTE_WANTED,
+                        KindCase.ORDER_RECOVERED,
                         KindCase.PAYMENT_REPLAYED,
                         KindCase.STOCK_REPLAYED,
                         KindCase.SHIPPING_REPLAYED)
@@ -126,6 +131,11 @@ public final class Intake implements Answerer<Request, Reply> {
     @Override
     public Optional<Layout<?>> layout() {
         return Optional.of(StoredOrder.layout());
+    }
+
+    @Override
+    public Optional<Recoverable> recovery() {
+        return recovery;
     }
 
     @Override
@@ -160,7 +170,10 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public boolean upkeep(Transactions store) {
-        return jobs.advance(store);
+        // A job would count the orders that an upgrade has yet to decide as refused.
+        boolean upgrading =
+                store.attempt(tx -> RecoveryRow.read(tx).getUpgrading()).orElse(false);
+        return !upgrading && jobs.advance(store);
     }
 
     @Override
@@ -201,12 +214,17 @@ public final class Intake implements Answerer<Request, Reply> {
             case KIND_NOT_SET ->
                 throw new IllegalArgumentException("a request of a kind that this version doesn't know");
         };
-        return reply.build();
+        return Withholding.check(tx, reply).build();
     }
 
     @Override
     public boolean isRepeatable(Request request) {
         return !request.hasReplay() && !request.hasCancel() && !request.hasDismiss();
+    }
+
+    @Override
+    public boolean isServedWhileClosed(Request request) {
+        return request.hasRecover() || request.hasReadBacklog();
     }
 
     @Override
@@ -236,7 +254,9 @@ public final class Intake implements Answerer<Request, Reply> {
 
     @Override
     public Optional<Request> followUp(Request request, Reply reply) {
-        return OrderActions.followUp(request, reply);
+        return reply.getRefusal() == Refusal.NOT_RECONCILED
+                ? Optional.of(request)
+                : OrderActions.followUp(request, reply);
     }
 
     @Override

@@ -3,6 +3,7 @@ package larkspur.step;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,6 +20,7 @@ import larkspur.events.Operation;
 import larkspur.events.OrderEvent;
 import larkspur.events.OrderEvent.FollowUpParked;
 import larkspur.events.OrderEvent.Noted;
+import larkspur.events.OrderEvent.OrderRecovered;
 import larkspur.events.OrderEvent.OutageTicked;
 import larkspur.events.OrderEvent.Replayed;
 import larkspur.events.OrderEvent.StepDelayed;
@@ -31,6 +33,7 @@ import larkspur.rules.Call;
 import larkspur.rules.Caller;
 import larkspur.rules.Layout;
 import larkspur.rules.Message;
+import larkspur.rules.Recoverable;
 import larkspur.rules.Subject;
 import larkspur.rules.Transaction;
 import larkspur.rules.Transactions;
@@ -46,12 +49,14 @@ public final class StepService implements Caller {
     private final StepRules rules;
     private final StepLayout layout;
     private final Reactions reactions = new Reactions();
+    private final Optional<Recoverable> recovery;
     private final int replayType;
     private int startType;
 
     public StepService(StepRules rules) {
         this.rules = rules;
         this.layout = new StepLayout(rules.effect().operation);
+        this.recovery = Optional.of(new StepRecovery(rules, layout));
         this.replayType = Steps.replayedKind(rules.step()).getNumber();
         reactions.onReplayOf(rules.step(), this::replay);
         rules.subscribe(new StepRules.Subscriptions() {
@@ -81,13 +86,21 @@ public final class StepService implements Caller {
     @Override
     public Set<Integer> publishes() {
         List<Class<? extends OrderEvent>> events = new ArrayList<>(rules.publishes());
-        events.addAll(List.of(StepDelayed.class, StepParked.class, FollowUpParked.class, OutageTicked.class));
+        events.addAll(List.of(
+                StepDelayed.class, StepParked.class, FollowUpParked.class, OutageTicked.class, OrderRecovered.class));
         return Events.typesOf(events);
     }
 
     @Override
     public Set<Integer> reactsTo() {
-        return reactions.types();
+        Set<Integer> types = new HashSet<>(reactions.types());
+        types.add(Events.typeOf(OrderRecovered.class));
+        return types;
+    }
+
+    @Override
+    public Optional<Recoverable> recovery() {
+        return recovery;
     }
 
     @Override

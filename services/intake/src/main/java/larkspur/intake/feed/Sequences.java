@@ -1,5 +1,6 @@
 package larkspur.intake.feed;
 
+import larkspur.intake.recovery.Versions;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.FeedBounds;
 import larkspur.intake.v1.FeedEvent;
@@ -24,7 +25,7 @@ public final class Sequences {
 
     /** The count from which a recovered order's events go on. */
     public static int jump(int count, int timeline) {
-        return Math.max(count, FIRST_JUMP + (timeline << TIMELINE_SHIFT));
+        return Math.max(count, FIRST_JUMP + (Math.min(timeline, Versions.LAST_TIMELINE) << TIMELINE_SHIFT));
     }
 
     /**

@@ -53,7 +53,11 @@ final class History {
         }
     }
 
-    private static boolean has(OrderState order, Outcome outcome) {
+    static boolean endsWith(OrderState order, Outcome outcome) {
+        return order.history.length > 0 && outcomeOf(order.history[order.history.length - 1]) == outcome;
+    }
+
+    static boolean has(OrderState order, Outcome outcome) {
         for (long entry : order.history) {
             if (outcomeOf(entry) == outcome) {
                 return true;

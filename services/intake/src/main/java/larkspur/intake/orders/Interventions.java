@@ -19,6 +19,9 @@ public final class Interventions {
      * @param paymentToken for a replay: a new one, or ""
      */
     public static Optional<Refusal> apply(Verb verb, StoredOrder order, String paymentToken) {
+        if (Withholding.holdsUp(order.tx(), order.ref())) {
+            return Optional.of(Refusal.NOT_RECONCILED);
+        }
         OrderState state = order.state();
         return switch (verb) {
             case REPLAY -> replay(order, paymentToken);

@@ -57,8 +57,7 @@ public final class StoredOrder {
     }
 
     /** Brings back, as pending, an order that a restore has lost. Its basket has only the currency, and no lines or address. */
-    static StoredOrder createLost(
-            Transaction tx, OrderRef ref, long total, String currency, ByteString keyDigest, boolean fed) {
+    static StoredOrder createLost(Transaction tx, OrderRef ref, long total, String currency, ByteString keyDigest) {
         Basket basket = Basket.newBuilder().setCurrency(currency).build();
         Subject subject = tx.subject(ref.key());
         subject.learn(basket.toByteString(), "");
@@ -66,7 +65,7 @@ public final class StoredOrder {
         state.total = total;
         state.keyDigest = keyDigest;
         Backlogs.countAccepted(tx, Math.max(Backlogs.lastStamp(tx), ref.stamp()));
-        return new StoredOrder(tx, subject, state).insert(basket, fed);
+        return new StoredOrder(tx, subject, state).insert(basket, false);
     }
 
     private StoredOrder insert(Basket basket, boolean fed) {

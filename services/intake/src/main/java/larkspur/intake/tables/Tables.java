@@ -17,6 +17,7 @@ import larkspur.intake.v1.LetterCounts;
 import larkspur.intake.v1.LetterRow;
 import larkspur.intake.v1.LoanBook;
 import larkspur.intake.v1.OrderRow;
+import larkspur.intake.v1.RecoveryNote;
 import larkspur.intake.v1.Slice;
 import larkspur.intake.v1.SliceEnds;
 import larkspur.intake.v1.SoughtKey;
@@ -52,6 +53,9 @@ public final class Tables {
     public static final Table<LetterRow> DEAD_LETTERS = new Table<>('d', LetterRow.getDefaultInstance());
 
     public static final Cell<LetterCounts> LETTER_COUNTS = new Cell<>('n', LetterCounts.getDefaultInstance());
+
+    /** See {@link larkspur.intake.recovery.UndecidedOrders}. Release 0.3.0 had a cell of this name, under the empty key. */
+    public static final Table<RecoveryNote> RECOVERY = new Table<>('u', RecoveryNote.getDefaultInstance());
 
     // Operators.
 

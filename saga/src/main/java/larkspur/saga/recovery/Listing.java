@@ -1,0 +1,131 @@
+package larkspur.saga.recovery;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.rules.Bytes;
+import larkspur.rules.RecoveryRow;
+import larkspur.rules.RecoveryRules.ListedCall;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.RecoveryFindings;
+import larkspur.rules.v1.RecoveryReport.Phase;
+import larkspur.saga.fence.Witness;
+import larkspur.saga.fence.Witness.HeardCall;
+import larkspur.saga.transactions.StoreId;
+import larkspur.saga.v1.RecoveryReply;
+import larkspur.saga.v1.RecoveryRequest;
+
+/** The second step of recovery. It collects the subjects to decide, a page at a time, and keeps none of them in memory. */
+final class Listing {
+    private static final Duration WHILE_DROPPING = Duration.ofMillis(20);
+
+    private final Run run;
+
+    Listing(Run run) {
+        this.run = run;
+    }
+
+    /** Takes the subjects of the calls that the providers have heard and the shard does not know. */
+    void takeUnknownCalls(List<Fencing.Caller> callers, Runnable then) {
+        run.changeRow(
+                row -> row.getReportBuilder().getFindingsBuilder().clearCalls().clearOrders());
+        Run.<Fencing.Caller, Boolean>inTurn(callers, (caller, next) -> list(caller, "", next), _ -> then.run());
+    }
+
+    /**
+     * Takes the subjects that the groups had work outstanding for, and then goes through those that wait for an operator.
+     *
+     * @param inStep whether a group is still part of this run
+     */
+    void takeOwnWork(Predicate<RecoveryReply> inStep, boolean doubtsParked, Runnable then) {
+        Run.<StoreId, Boolean>inTurn(
+                run.groups,
+                (group, next) -> takeDropped(group, ByteString.EMPTY, inStep, next),
+                _ -> takeParked(ByteString.EMPTY, doubtsParked, then));
+    }
+
+    private void list(Fencing.Caller caller, String cursor, Consumer<Boolean> then) {
+        String region = caller.region().name();
+        caller.region().witness().calls(caller.name(), caller.upTo(), cursor, run.whileLive(answer -> {
+            switch (answer) {
+                case Witness.Page(List<HeardCall> calls, String next) -> {
+                    run.waitFor("");
+                    run.write(tx -> take(tx, calls), _ -> {
+                        if (next.isEmpty()) {
+                            then.accept(true);
+                        } else {
+                            list(caller, next, then);
+                        }
+                    });
+                }
+                case Witness.Forgotten _
+                when run.row().getAsked().getForgetLostOrders() -> {
+                    run.changeRow(
+                            row -> row.getReportBuilder().getFindingsBuilder().setForgotLostOrders(true));
+                    then.accept(true);
+                }
+                case Witness.Forgotten _ ->
+                    run.finish(
+                            Phase.NEEDS_FORGET_LOST_ORDERS,
+                            region
+                                    + " has deleted calls that are later than this shard's data, so orders that the shard has"
+                                    + " lost can't be found, and a repeat of their keys would be charged again");
+                case Witness.Failed(String error) -> {
+                    run.waitFor(region + " gives no list of calls: " + error);
+                    run.after(Run.RETRY, () -> list(caller, cursor, then));
+                }
+            }
+        }));
+    }
+
+    private boolean take(Transaction tx, List<HeardCall> calls) {
+        for (HeardCall call : calls) {
+            run.rules.take(
+                    tx,
+                    new ListedCall(
+                            call.order(),
+                            call.customer(),
+                            call.operation(),
+                            call.amount(),
+                            call.currency(),
+                            call.clientKeyDigest()));
+        }
+        RecoveryRow.change(tx, row -> {
+            RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
+            findings.setCalls(findings.getCalls() + calls.size());
+        });
+        return true;
+    }
+
+    private void takeDropped(StoreId group, ByteString from, Predicate<RecoveryReply> inStep, Consumer<Boolean> then) {
+        run.ask(group, RecoveryRequest.newBuilder().setDroppedFrom(from), reply -> {
+            List<ByteString> subjects = reply.getDroppedList();
+            if (!inStep.test(reply)) {
+                run.startOver(group + " has changed its leader, or has closed");
+            } else if (reply.getDropping()) {
+                run.after(WHILE_DROPPING, () -> takeDropped(group, from, inStep, then));
+            } else if (subjects.isEmpty()) {
+                run.waitFor("");
+                then.accept(true);
+            } else {
+                run.write(
+                        tx -> {
+                            subjects.forEach(subject -> run.rules.take(tx, subject));
+                            return Bytes.next(subjects.getLast());
+                        },
+                        next -> takeDropped(group, next, inStep, then));
+            }
+        });
+    }
+
+    private void takeParked(ByteString from, boolean doubted, Runnable then) {
+        run.write(
+                tx -> run.rules.takeParked(tx, from, doubted),
+                next -> next.ifPresentOrElse(key -> takeParked(key, doubted, then), () -> {
+                    run.changeRow(row -> row.clearCollectingThrough());
+                    run.whenCommitted(then);
+                }));
+    }
+}

@@ -1,0 +1,244 @@
+package larkspur.intake.orders;
+
+import com.google.protobuf.ByteString;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+import larkspur.events.Decision;
+import larkspur.events.Effect;
+import larkspur.events.Events;
+import larkspur.events.OrderEvent.OrderPlaced;
+import larkspur.events.OrderEvent.OrderRecovered;
+import larkspur.events.OrderRef;
+import larkspur.events.OrderWork;
+import larkspur.events.PackedBasket;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.intake.backlog.Backlogs;
+import larkspur.intake.feed.Sequences;
+import larkspur.intake.recovery.Ledger;
+import larkspur.intake.recovery.Ruling;
+import larkspur.intake.recovery.StepPlans;
+import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.DeadLetterFilter;
+import larkspur.intake.v1.RecoveryNote;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Bytes;
+import larkspur.rules.Message;
+import larkspur.rules.RecoveryRow;
+import larkspur.rules.RecoveryRules;
+import larkspur.rules.Subject;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.RecoveryFindings;
+import larkspur.rules.v1.Verdict;
+
+/** Intake's rules for a recovery. They take orders, bring lost ones back with their keys, and have each decided by the {@link Ruling}. */
+public final class OrderRecovery implements RecoveryRules {
+    private static final int LETTERS_AT_A_TIME = 256;
+    private static final int KEY_DIGEST_DIGITS = 28;
+
+    /** Which of two orders keeps a key that both have, from the worst claim to the best. */
+    private enum Claim {
+        STORED,
+        LOST,
+        LOST_AND_CANCELLED,
+        CANCELLED,
+        LOST_AND_AUTHORIZED,
+        AUTHORIZED,
+        CONFIRMED
+    }
+
+    @Override
+    public void beginUpgrade(Transaction tx) {
+        Sequences.upgrade(tx);
+        RecoveryRow.change(tx, row -> row.setCollectingThrough(Backlogs.lastStamp(tx)));
+    }
+
+    /** An event that payment has not taken yet has the only copy of the payment token. */
+    @Override
+    public void onDropped(Transaction tx, Message event) {
+        String token = switch (Events.open(event)) {
+            case OrderPlaced placed -> placed.paymentToken();
+            case OrderRecovered recovered -> recovered.outcome().getPaymentToken();
+            default -> "";
+        };
+        if (!token.isEmpty()) {
+            UndecidedOrders.take(tx, new OrderRef(event.subject().key()), note -> note.setPaymentToken(token));
+        }
+    }
+
+    @Override
+    public void take(Transaction tx, ByteString subject) {
+        UndecidedOrders.take(tx, new OrderRef(subject), note -> note);
+    }
+
+    @Override
+    public void take(Transaction tx, ListedCall call) {
+        // A provider's list is no authority on what can be an order.
+        OrderRef.parse(call.customer(), call.reference()).ifPresent(order -> take(tx, order, call));
+    }
+
+    private static void take(Transaction tx, OrderRef order, ListedCall call) {
+        boolean forward = Stream.of(Effect.values())
+                .anyMatch(effect -> effect.operation.word().equals(call.operation()));
+        UndecidedOrders.take(tx, order, note -> note.setWentOn(note.getWentOn() || forward));
+        String digest = call.clientKeyDigest();
+        if (digest.length() == KEY_DIGEST_DIGITS && digest.chars().allMatch(HexFormat::isHexDigit)) {
+            ByteString key = ByteString.fromHex(digest);
+            if (StoredOrder.find(tx, order).isPresent()) {
+                claimKey(tx, order, key);
+            } else if (!mayBeArchived(tx, order)) {
+                bringBack(tx, order, call.amount(), call.currency(), key);
+                claimKey(tx, order, key);
+            }
+        }
+    }
+
+    /** Stamps rise in a shard, and an order that the shard has lost was accepted after all that it has archived. */
+    private static boolean mayBeArchived(Transaction tx, OrderRef order) {
+        return ArchiveLookups.reach(tx, order.stamp());
+    }
+
+    private static StoredOrder bringBack(Transaction tx, OrderRef ref, long total, String currency, ByteString key) {
+        StoredOrder order = StoredOrder.createLost(tx, ref, total, currency, key);
+        if (Tables.FEED_BOUNDS.get(tx).getOn()) {
+            order.changeUnseen(state -> state.feedEvents = 1);
+        }
+        RecoveryRow.change(tx, row -> {
+            RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
+            findings.setLost(findings.getLost() + 1);
+        });
+        return order;
+    }
+
+    /** Two orders have one key if the copy holds an order that the cluster dropped, or if two copies have run. */
+    private static void claimKey(Transaction tx, OrderRef order, ByteString key) {
+        OptionalLong holder = ClientKeys.holderOf(tx, order, key);
+        if (holder.isEmpty()) {
+            ClientKeys.takeBack(tx, order, key);
+        } else if (holder.getAsLong() != order.stamp()) {
+            UndecidedOrders.take(tx, order, note -> note.setKeyContested(true));
+            OrderRef rival = OrderRef.of(order.customer(), holder.getAsLong());
+            if (StoredOrder.find(tx, rival).isPresent()) {
+                UndecidedOrders.take(tx, rival, note -> note.setKeyContested(true));
+            } else {
+                // That one is archived. Its key has probably expired since the copy, and been used again.
+                var _ = hasBestClaim(tx, order, key, Claim.LOST_AND_AUTHORIZED);
+            }
+        }
+    }
+
+    @SuppressWarnings("EnumOrdinal") // Claims are kept only during one recovery.
+    private static boolean hasBestClaim(Transaction tx, OrderRef order, ByteString key, Claim claim) {
+        return UndecidedOrders.claim(tx, ClientKeys.nameOf(order.key(), key), claim.ordinal());
+    }
+
+    @Override
+    public Optional<ByteString> takeParked(Transaction tx, ByteString from, boolean doubted) {
+        List<DeadLetters.Filed> letters =
+                DeadLetters.find(tx, DeadLetterFilter.getDefaultInstance(), from, LETTERS_AT_A_TIME);
+        for (DeadLetters.Filed letter : letters) {
+            StoredOrder order = StoredOrder.get(tx, letter.order());
+            // A replay of news that intake has parked can end the order without any call.
+            if (doubted || order.state().letters.stream().anyMatch(each -> each.getStep() == Step.DONE)) {
+                take(tx, letter.order().key());
+            } else if (UndecidedOrders.find(tx, letter.order()) == null) {
+                // It may have been replayed since the copy, and have got stuck again without a call.
+                RecoveredOrder.enterTimeline(order);
+            }
+        }
+        return letters.isEmpty()
+                ? Optional.empty()
+                : Optional.of(Bytes.next(letters.getLast().key()));
+    }
+
+    @Override
+    public List<ByteString> undecided(Transaction tx, ByteString from, int most) {
+        return UndecidedOrders.from(tx, from, most);
+    }
+
+    @Override
+    public List<ByteString> takeAwaited(Transaction tx, int most) {
+        return UndecidedOrders.takeAwaited(tx, most);
+    }
+
+    @Override
+    public void decide(Transaction tx, Subject subject, List<Verdict> calls) {
+        OrderRef ref = new OrderRef(subject.key());
+        RecoveryNote note = UndecidedOrders.find(tx, ref);
+        if (note == null) {
+            return;
+        }
+        Ledger ledger = new Ledger(ref.id(), calls);
+        Optional<StoredOrder> order = StoredOrder.find(tx, subject);
+        // No list has named its key or its total, as when payment has deleted its calls.
+        if (order.isEmpty() && !mayBeArchived(tx, ref) && ledger.hasAnyEffect()) {
+            order = Optional.of(bringBack(tx, ref, 0, "", ByteString.EMPTY));
+        }
+        order.ifPresentOrElse(stored -> decide(stored, ledger, note), () -> finishSteps(tx, subject, ledger));
+        UndecidedOrders.remove(tx, ref);
+    }
+
+    private static void decide(StoredOrder order, Ledger ledger, RecoveryNote note) {
+        OrderState state = order.state();
+        Status before = state.status;
+        boolean hasBasket = PackedBasket.hasLines(order.subject().body());
+        Ruling ruling = Ruling.of(
+                new Ruling.Stored(
+                        before,
+                        state.reason,
+                        state.charge == Charge.CHARGED,
+                        hasBasket && !state.wishes(Decision.CANCELLED),
+                        note.getKeyContested()),
+                ledger);
+        if (note.getKeyContested()
+                && hasBestClaim(order.tx(), order.ref(), state.keyDigest, claimOf(ruling, ledger, hasBasket))
+                && !ClientKeys.holderOf(order.tx(), order.ref(), state.keyDigest)
+                        .equals(OptionalLong.of(order.ref().stamp()))) {
+            ClientKeys.takeBack(order.tx(), order.ref(), state.keyDigest);
+        }
+        boolean news = ruling instanceof Ruling.ToCancel && !order.awaitsNote();
+        new RecoveredOrder(order, ledger, note).apply(ruling);
+        count(order.tx(), news ? Status.CANCELLED : order.status() == before ? Status.PENDING : order.status());
+    }
+
+    private static Claim claimOf(Ruling ruling, Ledger ledger, boolean hasBasket) {
+        if (ruling instanceof Ruling.Confirmed) {
+            return Claim.CONFIRMED;
+        }
+        if (ledger.made(Effect.HOLD).isPresent()) {
+            return hasBasket ? Claim.AUTHORIZED : Claim.LOST_AND_AUTHORIZED;
+        }
+        if (ruling instanceof Ruling.Cancelled) {
+            return hasBasket ? Claim.CANCELLED : Claim.LOST_AND_CANCELLED;
+        }
+        return hasBasket ? Claim.STORED : Claim.LOST;
+    }
+
+    /** An archived order owes nothing at payment and has no booking to undo, but its goods may not have been released yet. */
+    private static void finishSteps(Transaction tx, Subject subject, Ledger ledger) {
+        Ruling ruling = Ruling.of(new Ruling.Stored(Status.PENDING, Reason.NO_REASON, false, false, false), ledger);
+        StepPlans plans = new StepPlans(ledger);
+        if (!(ruling instanceof Ruling.Confirmed)) {
+            plans.undo(Effect.RESERVATION);
+        }
+        new OrderWork(tx, subject, 0)
+                .publish(new OrderRecovered(plans.outcome(tx).build()));
+        count(tx, Status.PENDING);
+    }
+
+    /** @param ending the final status that recovery has given the order, or any other if none */
+    private static void count(Transaction tx, Status ending) {
+        RecoveryRow.change(tx, row -> {
+            RecoveryFindings.Builder findings = row.getReportBuilder().getFindingsBuilder();
+            findings.setOrders(findings.getOrders() + 1)
+                    .setConfirmed(findings.getConfirmed() + (ending == Status.CONFIRMED ? 1 : 0))
+                    .setRejected(findings.getRejected() + (ending == Status.REJECTED ? 1 : 0))
+                    .setCancelled(findings.getCancelled() + (ending == Status.CANCELLED ? 1 : 0));
+        });
+    }
+}

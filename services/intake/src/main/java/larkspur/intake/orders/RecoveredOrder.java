@@ -1,0 +1,374 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import larkspur.events.Decision;
+import larkspur.events.Effect;
+import larkspur.events.Holds;
+import larkspur.events.OrderEvent.OrderCancelled;
+import larkspur.events.OrderEvent.OrderConfirmed;
+import larkspur.events.OrderEvent.OrderRecovered;
+import larkspur.events.PackedBasket;
+import larkspur.events.Steps;
+import larkspur.events.v1.Reason;
+import larkspur.events.v1.Step;
+import larkspur.events.v1.StepPlan.Action;
+import larkspur.intake.feed.Sequences;
+import larkspur.intake.recovery.Ledger;
+import larkspur.intake.recovery.Ruling;
+import larkspur.intake.recovery.StepPlans;
+import larkspur.intake.recovery.Versions;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.HistoryEntry.Outcome;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.OrderRow.Letter;
+import larkspur.intake.v1.RecoveryNote;
+import larkspur.intake.v1.Status;
+import larkspur.rules.RecoveryRow;
+import larkspur.rules.v1.Verdict;
+
+/**
+ * Brings one order's state in line with its {@link Ruling}, and tells the steps how to go on. It takes the order through the changes
+ * that it would have gone through, so that its counts, its history and its feed stay those of an ordinary order.
+ */
+final class RecoveredOrder {
+    /** By step. */
+    private static final List<Effect> EFFECTS = List.of(Effect.values());
+
+    private static final String FOUND_STUCK = "recovery has found it stuck at this step; a replay takes it up";
+    private static final String FOUND_LAPSED = "capture was answered no_hold; a replay authorizes again";
+
+    private final StoredOrder order;
+    private final Ledger ledger;
+    private final RecoveryNote note;
+    private final OrderState stored;
+    private final StepPlans plans;
+    /** Whether a provider has listed a forward call that the stored state does not account for. */
+    private final boolean wentOn;
+    /** Whether the replay that is under way may still make a hold. */
+    private boolean mayRenew;
+
+    RecoveredOrder(StoredOrder order, Ledger ledger, RecoveryNote note) {
+        this.order = order;
+        this.ledger = ledger;
+        this.note = note;
+        this.stored = order.state().clone();
+        this.plans = new StepPlans(ledger);
+        // A recovery that has started over lists the same calls again.
+        int since = RecoveryRow.read(order.tx()).getUnfinishedSince();
+        this.wentOn = note.getWentOn() && (since == 0 || Versions.timelineOf(stored.version) < since);
+    }
+
+    /** Raises the order's version and its feed's numbers above any that the lost history can have shown. A settled order had no more. */
+    static void enterTimeline(StoredOrder order) {
+        if (!order.state().isSettled()) {
+            order.changeUnseen(state -> raiseNumbers(state, order.tx().timeline()));
+        }
+    }
+
+    private static void raiseNumbers(OrderState state, int timeline) {
+        state.version = Versions.raised(state.version, timeline);
+        state.feedEvents = state.feedEvents == 0 ? 0 : Sequences.jump(state.feedEvents, timeline);
+    }
+
+    void apply(Ruling ruling) {
+        enterTimeline(order);
+        order.tx().takeParked(order.subject().key());
+        switch (ruling) {
+            case Ruling.Confirmed _ -> confirm();
+            case Ruling.Cancelled _ -> cancel();
+            case Ruling.Rejected(Reason reason) -> reject(reason);
+            case Ruling.ToCancel _ -> awaitCancellation();
+            case Ruling.GoesOn _ -> goOn();
+        }
+        announce(ruling);
+    }
+
+    private void announce(Ruling ruling) {
+        OrderState state = order.state();
+        String currency = PackedBasket.currency(order.subject().body());
+        order.publish(new OrderRecovered(plans.outcome(order.tx())
+                .setTotal(state.total)
+                .setCurrency(currency)
+                .setKeyDigest(state.keyDigest)
+                .setPaymentToken(note.getPaymentToken())
+                .setHoldExpiresAt(holdExpiresAt())
+                .setMayRenew(mayRenew)
+                .build()));
+        // The steps have nothing left to do on these two, but a service that has been added may.
+        if (state.status != stored.status && state.status == Status.CONFIRMED) {
+            order.publish(new OrderConfirmed(state.total, currency));
+        } else if (state.status != stored.status && state.status == Status.CANCELLED) {
+            order.publish(new OrderCancelled());
+        }
+        if (order.awaitsNote()) {
+            Wishes.ask(order);
+        } else if (ruling instanceof Ruling.ToCancel) {
+            Wishes.make(order, Decision.CANCELLED);
+        }
+    }
+
+    private void confirm() {
+        end(Status.CONFIRMED, Step.SHIPPING, state -> {
+            History.stepEnded(state, Step.SHIPPING, Outcome.BOOKED, order.age());
+            state.charge = Charge.CHARGING;
+            state.trackingNumber =
+                    ledger.made(Effect.BOOKING).map(Verdict::getReceipt).orElse("");
+        });
+        mayRenew = stored.charge == Charge.CHARGING
+                && History.endsWith(stored, Outcome.REPLAYED)
+                && hasHoldToSpare()
+                && !ledger.isRefused(Effect.HOLD);
+        boolean dismissed = stored.dismissed || ledger.hasNote(Decision.DISMISSED);
+        // A capture that was turned down as invalid has no verdict.
+        boolean failed =
+                ledger.hasLapsedCapture() ? ledger.hasLapsedHold() && !mayRenew : stored.charge == Charge.FAILED;
+        order.change(state -> {
+            state.replays = Math.max(state.replays, ledger.holdsMade() - 1);
+            if (ledger.isCaptured() || stored.charge == Charge.CHARGED) {
+                charged(state);
+            } else if (dismissed || failed) {
+                failCapture(state, dismissed);
+            } else {
+                dropLettersAndWish(state);
+                state.charge = Charge.CHARGING;
+                showHold(state);
+                plans.onLatest(Effect.HOLD, Action.CAPTURE);
+            }
+        });
+    }
+
+    private void charged(OrderState state) {
+        dropLettersAndWish(state);
+        if (state.charge != Charge.CHARGED) {
+            History.add(state, Step.PAYMENT, Outcome.CAPTURED, order.age());
+        }
+        state.charge = Charge.CHARGED;
+        state.hold = Hold.HELD;
+        state.dismissed = false;
+    }
+
+    private void failCapture(OrderState state, boolean dismissed) {
+        if (state.charge != Charge.FAILED) {
+            History.add(state, Step.PAYMENT, Outcome.CAPTURE_FAILED, order.age());
+        }
+        state.charge = Charge.FAILED;
+        state.hold = Hold.UNKNOWN;
+        if (dismissed) {
+            dropLettersAndWish(state);
+            if (!state.dismissed) {
+                History.add(state, Step.PAYMENT, Outcome.DISMISSED, order.age());
+            }
+            state.dismissed = true;
+        } else {
+            DeadLetters.removeIf(
+                    order, state, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);
+            DeadLetters.file(order, state, Step.PAYMENT, Reason.PROVIDER_REFUSED, FOUND_LAPSED, false);
+            plans.onLatest(Effect.HOLD, Action.PARK_CAPTURE);
+        }
+    }
+
+    private void cancel() {
+        end(
+                Status.CANCELLED,
+                stepReached(ledger.made(Effect.HOLD).isPresent()),
+                state -> History.add(state, state.step, Outcome.CANCELLED, order.age()));
+        undo();
+    }
+
+    private void reject(Reason reason) {
+        Step step = switch (reason) {
+            case UNDELIVERABLE -> Step.SHIPPING;
+            case OUT_OF_STOCK -> Step.STOCK;
+            default -> Step.PAYMENT;
+        };
+        end(Status.REJECTED, step, state -> {
+            state.reason = reason;
+            if (step == Step.PAYMENT) {
+                History.add(state, step, Outcome.DECLINED, order.age());
+            } else {
+                Outcome outcome = step == Step.STOCK ? Outcome.OUT_OF_STOCK : Outcome.UNDELIVERABLE;
+                History.stepEnded(state, step, outcome, order.age());
+            }
+        });
+        undo();
+    }
+
+    /** Gives the order its final status, unless it has that already. */
+    private void end(Status status, Step at, Consumer<OrderState> ending) {
+        if (stored.status == status) {
+            return;
+        }
+        if (stored.isFinal()) {
+            reopen();
+        }
+        reach(at, status != Status.CANCELLED);
+        order.change(state -> {
+            dropLettersAndWish(state);
+            state.status = status;
+            state.reason = Reason.NO_REASON;
+            ending.accept(state);
+        });
+    }
+
+    /** The copy holds an ending that the cluster dropped before anybody was told of it. */
+    private void reopen() {
+        order.change(state -> {
+            raiseNumbers(state, order.tx().timeline());
+            state.status = Status.PENDING;
+            state.step = Step.PAYMENT;
+            state.charge = Charge.UNCHARGED;
+            state.hold = Hold.UNKNOWN;
+            state.trackingNumber = "";
+            state.dismissed = false;
+            state.history = History.EMPTY;
+            Attempts.restart(order.tx(), state);
+        });
+    }
+
+    /** Money and goods are released only once no booking exists, so while one stands the earlier steps wait for shipping's word. */
+    private void undo() {
+        boolean dismissed = order.state().dismissed;
+        Consumer<Effect> earlier = ledger.standing(Effect.BOOKING).isPresent() ? plans::keep : plans::undo;
+        plans.undo(Effect.BOOKING);
+        earlier.accept(Effect.RESERVATION);
+        if (!dismissed) {
+            earlier.accept(Effect.HOLD);
+        }
+        order.change(state -> {
+            dropLettersAndWish(state);
+            if (ledger.isHoldReleased()) {
+                release(state);
+            } else if (!dismissed) {
+                showHold(state);
+            }
+        });
+    }
+
+    private void awaitCancellation() {
+        EFFECTS.forEach(plans::keep);
+        reach(stepReached(ledger.standing(Effect.HOLD).isPresent()), false);
+        order.change(state -> {
+            state.renewal = null;
+            state.mayRenew = false;
+        });
+    }
+
+    private void goOn() {
+        Step due = stepReached(ledger.standing(Effect.HOLD).isPresent());
+        Effect effect = EFFECTS.get(due.getNumber());
+        EFFECTS.subList(0, due.getNumber()).forEach(made -> plans.onLatest(made, Action.KEEP));
+        boolean replayOwesHold = stored.status == Status.REPLAYING
+                && hasHoldToSpare()
+                && (stored.mayRenew || stored.isRenewing() || stored.step == Step.PAYMENT);
+        // A hold is voided only for an order that has got stuck, and only an operator's replay may make another.
+        boolean stuck =
+                stored.status == Status.STUCK || (due == Step.PAYMENT && ledger.holdsMade() > 0 && !replayOwesHold);
+        mayRenew = replayOwesHold && due != Step.PAYMENT;
+        reach(due, due != stored.step);
+        order.change(state -> {
+            state.renewal = null;
+            state.mayRenew = mayRenew;
+            if (due != Step.PAYMENT) {
+                showHold(state);
+            }
+            if (stuck) {
+                park(state, due, effect);
+            } else {
+                DeadLetters.removeAll(order, state);
+                Attempts.carryOn(order.tx(), state);
+                plans.call(effect);
+            }
+        });
+    }
+
+    /** A dead letter that is still true stays, so that a preview and a job which have seen it still take it. */
+    private void park(OrderState state, Step due, Effect effect) {
+        Predicate<Letter> holdsItUp = letter -> letter.getStep() == due && letter.getForward();
+        DeadLetters.removeIf(order, state, holdsItUp.negate());
+        boolean lacksHold = due != Step.PAYMENT && (stored.isRenewing() || holdExpiresAt() == Holds.GONE);
+        Reason reason = state.letters.stream()
+                .map(Letter::getReason)
+                .findFirst()
+                .orElse(lacksHold ? Reason.HOLD_EXPIRED : Steps.unavailable(due));
+        DeadLetters.file(order, state, due, reason, lacksHold ? Holds.EXPIRED : FOUND_STUCK, true);
+        Progress.stick(order, state, reason);
+        state.reason = reason;
+        state.parkedClean = ledger.standing(effect).isEmpty();
+        if (due == Step.PAYMENT && state.parkedClean) {
+            release(state);
+        } else if (due == Step.PAYMENT) {
+            state.hold = Hold.UNKNOWN;
+        }
+        plans.park(effect);
+    }
+
+    /** What a stuck order's own step has made is from the call that it gave up in doubt, unless it has been replayed since. */
+    private Step stepReached(boolean paid) {
+        Step shown = ledger.made(Effect.RESERVATION).isPresent() ? Step.SHIPPING : paid ? Step.STOCK : Step.PAYMENT;
+        if (stored.isFinal()) {
+            return shown;
+        }
+        int ahead = shown.getNumber() - stored.step.getNumber();
+        return ahead <= 0 || (ahead == 1 && stored.status == Status.STUCK && !wentOn) ? stored.step : shown;
+    }
+
+    /**
+     * Takes the open order through the replays and the steps that it has lost.
+     *
+     * @param moves whether what follows is more than a stuck order can do without a replay
+     */
+    private void reach(Step step, boolean moves) {
+        OrderState open = order.state();
+        if ((open.status == Status.STUCK && (wentOn || moves)) || ledger.holdsMade() - 1 > open.replays) {
+            order.change(state -> {
+                History.add(state, state.step, Outcome.REPLAYED, order.age());
+                state.status = Status.REPLAYING;
+                state.replays = Math.max(state.replays + 1, ledger.holdsMade() - 1);
+                state.resumedIn = state.replays;
+                Attempts.restart(order.tx(), state);
+            });
+        }
+        order.change(state -> {
+            if (step != Step.PAYMENT && !History.has(state, Outcome.AUTHORIZED)) {
+                History.stepEnded(state, Step.PAYMENT, Outcome.AUTHORIZED, order.age());
+            }
+            if (step == Step.SHIPPING && !History.has(state, Outcome.RESERVED)) {
+                History.stepEnded(state, Step.STOCK, Outcome.RESERVED, order.age());
+            }
+            Progress.reach(order, state, step);
+        });
+    }
+
+    /** An order may have one hold, and one more for each replay. */
+    private boolean hasHoldToSpare() {
+        return ledger.holdsMade() <= stored.replays;
+    }
+
+    private long holdExpiresAt() {
+        return ledger.holdsMade() == 0
+                ? stored.holdExpiresAt
+                : ledger.standing(Effect.HOLD).map(Verdict::getExpiresAt).orElse(Holds.GONE);
+    }
+
+    private void showHold(OrderState state) {
+        state.holdExpiresAt = holdExpiresAt();
+        boolean live = ledger.standing(Effect.HOLD).isPresent()
+                && !(order.knowsProviderTime() && Holds.hasExpired(state.holdExpiresAt, order.providerMillis()));
+        state.hold = live ? Hold.HELD : Hold.UNKNOWN;
+    }
+
+    private void release(OrderState state) {
+        if (state.hold != Hold.NONE && ledger.holdsMade() > 0) {
+            History.add(state, Step.PAYMENT, Outcome.HOLD_RELEASED, order.age());
+        }
+        state.hold = Hold.NONE;
+    }
+
+    /** A wish that has no note was never answered. What a dead letter had parked is tried again. */
+    private void dropLettersAndWish(OrderState state) {
+        DeadLetters.removeAll(order, state);
+        state.wish = null;
+    }
+}

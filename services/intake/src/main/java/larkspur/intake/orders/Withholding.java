@@ -1,0 +1,46 @@
+package larkspur.intake.orders;
+
+import java.util.List;
+import larkspur.events.OrderRef;
+import larkspur.intake.recovery.UndecidedOrders;
+import larkspur.intake.v1.Charge;
+import larkspur.intake.v1.Hold;
+import larkspur.intake.v1.Order;
+import larkspur.intake.v1.Refusal;
+import larkspur.intake.v1.Reply;
+import larkspur.intake.v1.Status;
+import larkspur.rules.Transaction;
+
+/** Keeps an open shard from showing an order that recovery has yet to decide, as it must for a moment after an upgrade. */
+public final class Withholding {
+    private Withholding() {}
+
+    /** Returns the reply, or a refusal that waits for its orders to be decided. */
+    public static Reply.Builder check(Transaction tx, Reply.Builder reply) {
+        if (!UndecidedOrders.any(tx)) {
+            return reply;
+        }
+        boolean withheld = false;
+        for (Order order :
+                reply.hasOrder() ? List.of(reply.getOrder()) : reply.getOrders().getOrdersList()) {
+            withheld |= !isSettled(order)
+                    && holdsUp(
+                            tx,
+                            OrderRef.parse(order.getCustomer(), order.getId()).orElseThrow());
+        }
+        return withheld ? Storefront.refuse(Refusal.NOT_RECONCILED) : reply;
+    }
+
+    static boolean holdsUp(Transaction tx, OrderRef order) {
+        boolean undecided = UndecidedOrders.holdsUp(tx, order);
+        if (undecided) {
+            tx.awaitChange(tx.subject(order.key()));
+        }
+        return undecided;
+    }
+
+    private static boolean isSettled(Order order) {
+        boolean calledOff = order.getStatus() == Status.REJECTED || order.getStatus() == Status.CANCELLED;
+        return order.getCharge() == Charge.CHARGED || (calledOff && order.getHold() == Hold.NONE);
+    }
+}

@@ -1,0 +1,128 @@
+package larkspur.intake.recovery;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import larkspur.events.Decision;
+import larkspur.events.Effect;
+import larkspur.events.Operation;
+import larkspur.events.Operation.Result;
+import larkspur.rules.CallKey;
+import larkspur.rules.UnreadableException;
+import larkspur.rules.v1.Verdict;
+
+/**
+ * All that the providers have of one order. Each provider's verdicts are in the order of their execution, and a call that was closed
+ * without a verdict has no result.
+ *
+ * <p>A look-up doesn't say which call an undo was of. It need not: an order never has two holds, reservations or bookings at once, so an
+ * undo that found something undid the latest one before it.
+ */
+public record Ledger(String order, List<Verdict> calls) {
+    /** Release 0.3.0 had no notes. It counted the tries of a decision's undos in a million of their own. */
+    private static final int TRIES_OF_A_MARK = 1_000_000;
+
+    private static final List<Decision> MARKS = List.of(Decision.CANCELLED, Decision.DISMISSED);
+
+    /** @throws UnreadableException if a verdict names no operation, or has a result that its operation can't have */
+    public Ledger {
+        // One adapter may serve both providers, and then lists each call twice.
+        calls = calls.stream().distinct().toList();
+        for (Verdict call : calls) {
+            if (call.getOperation().isEmpty()) {
+                throw new UnreadableException("a look-up's verdict doesn't name its operation");
+            }
+            Stream.of(Operation.values())
+                    .filter(operation -> isAnswered(call, operation))
+                    .forEach(operation -> operation.resultIn(call));
+        }
+    }
+
+    /** The latest call that made this effect, whatever has become of it. */
+    public Optional<Verdict> made(Effect effect) {
+        return latest(effect.made::isIn);
+    }
+
+    /** The same, unless it has been undone. A hold that has expired still stands. */
+    public Optional<Verdict> standing(Effect effect) {
+        return latest(call -> effect.made.isIn(call) || effect.undone.isIn(call))
+                .filter(effect.made::isIn);
+    }
+
+    /** Whether the provider turned the latest call for this effect down. */
+    public boolean isRefused(Effect effect) {
+        return latest(call -> isAnswered(call, effect.operation))
+                .filter(call -> !effect.made.isIn(call))
+                .isPresent();
+    }
+
+    public boolean hasAnyEffect() {
+        return Stream.of(Effect.values()).anyMatch(effect -> made(effect).isPresent());
+    }
+
+    public int holdsMade() {
+        return (int) calls.stream().filter(Effect.HOLD.made::isIn).count();
+    }
+
+    /** Whether a void has been answered since the latest hold. It finds nothing if that hold has expired. */
+    public boolean isHoldReleased() {
+        return latest(call -> Effect.HOLD.made.isIn(call)
+                        || Result.VOIDED.isIn(call)
+                        || (isUndo(call, Effect.HOLD) && Result.NOTHING.isIn(call)))
+                .filter(Effect.HOLD.made::isIn)
+                .isEmpty();
+    }
+
+    /** Only a confirmed order's hold is captured, so even a capture that got no answer shows that it was confirmed. */
+    public boolean wasCaptureAsked() {
+        return calls.stream().anyMatch(call -> call.getOperation().equals(Operation.CAPTURE.word()));
+    }
+
+    public boolean isCaptured() {
+        return calls.stream().anyMatch(Result.CAPTURED::isIn);
+    }
+
+    /** Whether any capture has found its hold gone. */
+    public boolean hasLapsedCapture() {
+        return calls.stream().anyMatch(Result.NO_HOLD::isIn);
+    }
+
+    /** Whether a capture has found the latest hold gone. */
+    public boolean hasLapsedHold() {
+        return latest(call -> Effect.HOLD.made.isIn(call) || Result.NO_HOLD.isIn(call))
+                .filter(Result.NO_HOLD::isIn)
+                .isPresent();
+    }
+
+    public boolean hasNote(Decision decision) {
+        return calls.stream().anyMatch(call -> call.getReason().equals(decision.word()) || bearsMark(call, decision));
+    }
+
+    /** The warehouse is asked to undo only for an order that has ended. */
+    public boolean wasUndoneAtWarehouse() {
+        return calls.stream().anyMatch(call -> isUndo(call, Effect.RESERVATION) || isUndo(call, Effect.BOOKING));
+    }
+
+    private boolean bearsMark(Verdict call, Decision decision) {
+        return Stream.of(Effect.values())
+                .filter(effect -> isUndo(call, effect))
+                .anyMatch(effect ->
+                        (CallKey.parse(call.getKey(), order, effect.undo).tries() - 1) / TRIES_OF_A_MARK
+                                == MARKS.indexOf(decision) + 1);
+    }
+
+    /** A note is sent as an undo, but is none. */
+    private static boolean isUndo(Verdict call, Effect effect) {
+        return call.getOperation().equals(effect.undo.word())
+                && call.getReason().isEmpty();
+    }
+
+    private static boolean isAnswered(Verdict call, Operation operation) {
+        return call.getOperation().equals(operation.word()) && !call.getResult().isEmpty();
+    }
+
+    private Optional<Verdict> latest(Predicate<Verdict> test) {
+        return calls.reversed().stream().filter(test).findFirst();
+    }
+}

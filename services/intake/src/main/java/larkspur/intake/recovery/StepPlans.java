@@ -1,0 +1,55 @@
+package larkspur.intake.recovery;
+
+import java.util.EnumMap;
+import java.util.Map;
+import larkspur.events.Effect;
+import larkspur.events.v1.RecoveryOutcome;
+import larkspur.events.v1.StepPlan;
+import larkspur.events.v1.StepPlan.Action;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.Verdict;
+
+/** What each step is to do for a recovered order. A step that is given no plan forgets the order. */
+public final class StepPlans {
+    private final Ledger ledger;
+    private final Map<Effect, StepPlan> plans = new EnumMap<>(Effect.class);
+
+    public StepPlans(Ledger ledger) {
+        this.ledger = ledger;
+    }
+
+    /** The step acts on the latest effect that it has made, whatever has become of that. */
+    public void onLatest(Effect effect, Action action) {
+        put(effect, action, ledger.made(effect).map(Verdict::getKey).orElse(""));
+    }
+
+    public void call(Effect effect) {
+        put(effect, Action.CALL, "");
+    }
+
+    /** An effect that stands is parked as a call in doubt, which is what it was to the shard. */
+    public void park(Effect effect) {
+        put(effect, Action.PARK, ledger.standing(effect).map(Verdict::getKey).orElse(""));
+    }
+
+    /** The step keeps its effect, if that stands, until an event has it undone. */
+    public void keep(Effect effect) {
+        ledger.standing(effect).ifPresent(made -> put(effect, Action.KEEP, made.getKey()));
+    }
+
+    public void undo(Effect effect) {
+        ledger.standing(effect).ifPresent(made -> put(effect, Action.UNDO, made.getKey()));
+    }
+
+    public RecoveryOutcome.Builder outcome(Transaction tx) {
+        RecoveryOutcome.Builder outcome = RecoveryOutcome.newBuilder().setTimeline(tx.timeline());
+        for (Effect effect : Effect.values()) {
+            outcome.addPlans(plans.getOrDefault(effect, StepPlan.getDefaultInstance()));
+        }
+        return outcome;
+    }
+
+    private void put(Effect effect, Action action, String key) {
+        plans.put(effect, StepPlan.newBuilder().setAction(action).setKey(key).build());
+    }
+}

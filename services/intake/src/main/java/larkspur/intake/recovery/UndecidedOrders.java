@@ -1,0 +1,106 @@
+package larkspur.intake.recovery;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import larkspur.events.OrderRef;
+import larkspur.intake.tables.Tables;
+import larkspur.intake.v1.RecoveryNote;
+import larkspur.rules.Bytes;
+import larkspur.rules.RecoveryRow;
+import larkspur.rules.Transaction;
+import larkspur.rules.v1.StoredRecovery;
+import org.jspecify.annotations.Nullable;
+
+/** The orders that recovery has taken and not yet decided. What the shard has of them may be out of date. */
+public final class UndecidedOrders {
+    private static final ByteString ORDERS = Bytes.ofByte('o');
+    /** Those of them that a request has asked for. */
+    private static final ByteString AWAITED = Bytes.ofByte('w');
+    /** By the name of a key that two of them have. */
+    private static final ByteString CLAIMS = Bytes.ofByte('k');
+
+    private UndecidedOrders() {}
+
+    /** Nearly always false, and answered from memory. */
+    public static boolean any(Transaction tx) {
+        StoredRecovery row = RecoveryRow.read(tx);
+        return row.getCollectingThrough() != 0 || row.getReport().getUndecided() > 0;
+    }
+
+    /** Whether the order must be neither shown nor changed yet. If so, it is decided before others. */
+    public static boolean holdsUp(Transaction tx, OrderRef order) {
+        if (!any(tx)) {
+            return false;
+        }
+        if (find(tx, order) == null) {
+            return order.stamp() <= RecoveryRow.read(tx).getCollectingThrough();
+        }
+        if (Tables.RECOVERY.get(tx, AWAITED.concat(order.key())) == null) {
+            Tables.RECOVERY.put(tx, AWAITED.concat(order.key()), RecoveryNote.getDefaultInstance());
+        }
+        return true;
+    }
+
+    public static @Nullable RecoveryNote find(Transaction tx, OrderRef order) {
+        return Tables.RECOVERY.get(tx, ORDERS.concat(order.key()));
+    }
+
+    public static void take(Transaction tx, OrderRef order, UnaryOperator<RecoveryNote.Builder> change) {
+        RecoveryNote before = find(tx, order);
+        RecoveryNote note = change.apply(before == null ? RecoveryNote.newBuilder() : before.toBuilder())
+                .build();
+        if (before == null) {
+            Tables.RECOVERY.insert(tx, ORDERS.concat(order.key()), note);
+            count(tx, 1);
+        } else if (!note.equals(before)) {
+            Tables.RECOVERY.put(tx, ORDERS.concat(order.key()), note);
+        }
+    }
+
+    public static void remove(Transaction tx, OrderRef order) {
+        Tables.RECOVERY.delete(tx, ORDERS.concat(order.key()));
+        count(tx, -1);
+        if (!any(tx)) {
+            Tables.RECOVERY.deleteAll(tx, ByteString.EMPTY);
+        }
+    }
+
+    public static List<ByteString> from(Transaction tx, ByteString from, int most) {
+        return scan(tx, ORDERS, from, most);
+    }
+
+    public static List<ByteString> takeAwaited(Transaction tx, int most) {
+        List<ByteString> orders = scan(tx, AWAITED, ByteString.EMPTY, most);
+        orders.forEach(order -> Tables.RECOVERY.delete(tx, AWAITED.concat(order)));
+        return orders.stream()
+                .filter(order -> find(tx, new OrderRef(order)) != null)
+                .toList();
+    }
+
+    /** Returns whether no order has made a better claim to the key. */
+    public static boolean claim(Transaction tx, ByteString key, int claim) {
+        boolean best =
+                claim >= Tables.RECOVERY.getOrEmpty(tx, CLAIMS.concat(key)).getClaim();
+        if (best) {
+            Tables.RECOVERY.put(
+                    tx,
+                    CLAIMS.concat(key),
+                    RecoveryNote.newBuilder().setClaim(claim).build());
+        }
+        return best;
+    }
+
+    private static List<ByteString> scan(Transaction tx, ByteString prefix, ByteString from, int most) {
+        List<ByteString> orders = new ArrayList<>();
+        Tables.RECOVERY.scan(
+                tx, prefix, prefix.concat(from), (key, _) -> orders.add(key.substring(1)) && orders.size() < most);
+        return orders;
+    }
+
+    private static void count(Transaction tx, int change) {
+        RecoveryRow.change(
+                tx, row -> row.getReportBuilder().setUndecided(row.getReport().getUndecided() + change));
+    }
+}
