@@ -1,5 +1,7 @@
 # A node that joined kept a revoked key
 
+Keys, limits and times have since [moved into the directory](settings-in-the-directory.md). What follows still holds for addresses, but a node no longer waits for a founder as it starts.
+
 **Found by** two independent model testers, of the edge and of the operator's tools.
 
 **How it showed.** After both rounds of replacing a key, a node that named another joined node in `--join` still took the old key and refused the new. So did one

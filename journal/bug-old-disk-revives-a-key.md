@@ -1,5 +1,7 @@
 # One old disk brought a replaced key back
 
+**Ended by** [a numbered row in the directory](settings-in-the-directory.md), which replaced every fix below. Their classes and tests are gone.
+
 **Found by** an independent model tester of the clients' record, on real processes.
 
 **How it showed.** All founders were off, all other nodes restarted, and one that was on an old disk started first. Every node then accepted the replaced key and refused the current one, until a founder started.
@@ -31,6 +33,6 @@ A node on an old disk that starts while no other answers has only its old keys, 
 
 A founder has one more small file, in the format of `welcome`. Where a note and the time disagree, each node keeps its own settings until a founder answers.
 
-**Still open.** So after a clock went back, the old disk itself may keep its keys until then: `ApplicantTest.andTakesThatNodesKeys` is expected to fail. Settings that differ in no revoked key still go by the time.
+**What stayed open.** So after a clock went back, the old disk itself may keep its keys until then: `ApplicantTest.andTakesThatNodesKeys` is expected to fail. Settings that differ in no revoked key still go by the time.
 An independent model tester showed that a node which joins on an empty folder takes the first member's keys, and so the old disk's revoked one (2 of 2 runs). That has no test of its own.
 The same tester found that the file's first name, `keys`, overwrote an operator's own file, so it is now `revoked-keys`.

@@ -28,6 +28,7 @@ final class Call {
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
     private boolean abandoned;
+    private long heldNanos;
     private Runnable onAnswered = () -> {};
 
     Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
@@ -63,6 +64,15 @@ final class Call {
 
     boolean isAbandoned() {
         return abandoned;
+    }
+
+    /** How long it has waited for its key to be checked. */
+    long heldNanos() {
+        return heldNanos;
+    }
+
+    void addHeld(long nanos) {
+        heldNanos += nanos;
     }
 
     /** See {@link Exchange#sentAfterNanos}. */

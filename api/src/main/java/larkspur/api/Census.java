@@ -125,6 +125,10 @@ final class Census {
         Json.objects(json, "replicas", report.getReplicasList(), Census::writeReplica);
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
+        json.writeNumberProperty("settings_number", report.getSettingsNumber())
+                .writeArrayPropertyStart("differing_options");
+        report.getDifferingOptionsList().forEach(json::writeString);
+        json.writeEndArray();
         Json.object(json, "latency", List.of(report), Census::writeLatency);
     }
 

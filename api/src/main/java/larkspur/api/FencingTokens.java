@@ -82,8 +82,7 @@ final class FencingTokens {
 
     private final class Placing implements Consumer<Cluster.Outcome> {
         /** At the earliest, since it may have lain in its socket. */
-        private final long arrivedNanos =
-                loop.nanoTime() - cluster.recentPause().plus(Pauses.UNNOTICED).toNanos();
+        private final long arrivedNanos;
 
         private final long sentAfterNanos;
         private final Call call;
@@ -93,6 +92,7 @@ final class FencingTokens {
         private int doubts;
 
         Placing(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
+            this.arrivedNanos = loop.nanoTime() - call.heldNanos() - cluster.recentPause().plus(Pauses.UNNOTICED).toNanos();
             this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - LONGEST_TRANSIT.toNanos());
             this.call = call;
             this.shard = shard;

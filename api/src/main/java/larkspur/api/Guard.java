@@ -5,18 +5,34 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.security.MessageDigest;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a request through to its route if its key or token allows that. */
 final class Guard {
     private static final String SCHEME = "Bearer ";
 
+    /** The key is not one that this node accepts now, and may be the cluster's all the same. */
+    static final class InDoubt extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        final String reason;
+
+        InDoubt(String reason) {
+            super(reason, null, false, false);
+            this.reason = reason;
+        }
+    }
+
     private final byte[][] storefront;
     private final byte[][] operator;
     private final Tokens tokens;
+    private final Supplier<Optional<String>> doubt;
     private @Nullable String lastStorefronts;
 
-    Guard(Keys keys, InstantSource clock) {
+    Guard(AcceptedKeys keys, InstantSource clock) {
+        doubt = keys.doubt();
         storefront = bytes(keys.storefront());
         operator = bytes(keys.operator());
         tokens = new Tokens(keys.token(), clock);
@@ -46,13 +62,26 @@ final class Guard {
                 throw forbidden("This needs the storefront's key, not the operator's.");
             }
         } else if (Tokens.resembles(credential)) {
-            String customer = tokens.customerOf(credential);
+            String customer = customerOf(credential);
             if (access != Access.KEY_OR_TOKEN || !customer.equals(call.customer())) {
                 throw forbidden("A customer's token only reads that customer's orders.");
             }
         } else {
-            throw rejected("unauthorized", "The key in Authorization is not one of this cluster's.");
+            throw unlessInDoubt(rejected("unauthorized", "The key in Authorization is not one of this cluster's."));
         }
+    }
+
+    private String customerOf(String token) {
+        try {
+            return tokens.customerOf(token);
+        } catch (Problem rejection) {
+            throw unlessInDoubt(rejection);
+        }
+    }
+
+    /** A caller gives up on a 401, and tries another node on a 503. */
+    private RuntimeException unlessInDoubt(Problem rejection) {
+        return doubt.get().<RuntimeException>map(InDoubt::new).orElse(rejection);
     }
 
     static Problem rejected(String code, String detail) {

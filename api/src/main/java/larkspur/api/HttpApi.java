@@ -46,6 +46,7 @@ public final class HttpApi implements HttpHandler {
     private final RequestMetrics metrics;
     private final Router router;
     private final LateWrites lateWrites;
+    private final KeyWait keyWait;
     private final FencingTokens tokens;
 
     /** The random generator draws job ids and {@code Retry-After}, so each node's must be seeded differently. */
@@ -57,11 +58,12 @@ public final class HttpApi implements HttpHandler {
             RandomGenerator random,
             PrometheusMeterRegistry registry) {
         this.clock = clock;
-        this.guard = new Guard(keys, clock);
+        this.guard = new Guard(AcceptedKeys.of(keys), clock);
         this.budget = cluster.budget();
         this.random = random;
         this.metrics = new RequestMetrics(loop, registry);
         this.lateWrites = new LateWrites(loop, cluster);
+        this.keyWait = new KeyWait(loop, cluster);
         this.tokens = new FencingTokens(loop, cluster);
         LastCalls lastCalls = new LastCalls(loop);
         cluster.addToReports(report -> {
@@ -119,8 +121,9 @@ public final class HttpApi implements HttpHandler {
     }
 
     /** Call it on the loop. */
-    public void replaceKeys(Keys keys) {
+    public void replaceKeys(AcceptedKeys keys) {
         guard = new Guard(keys, clock);
+        keyWait.keysChanged();
     }
 
     /** Sets whether an order without a Fencing-Token is refused. It is not at first. Call it on the loop. */
@@ -130,7 +133,10 @@ public final class HttpApi implements HttpHandler {
 
     @Override
     public void handle(Exchange exchange) {
-        Call call = new Call(exchange, metrics, random);
+        handle(exchange, new Call(exchange, metrics, random));
+    }
+
+    private void handle(Exchange exchange, Call call) {
         Runnable work;
         try {
             Route route = call.find(router);
@@ -142,6 +148,8 @@ public final class HttpApi implements HttpHandler {
             Runnable endpoint = route.endpoint().prepare(call);
             Runnable prepared = route.access() == OPERATOR ? () -> runWithinBudget(call, route, endpoint) : endpoint;
             work = route.method().equals("GET") ? prepared : () -> lateWrites.run(call, prepared);
+        } catch (Guard.InDoubt doubt) {
+            work = () -> keyWait.hold(call, Problem.unavailable(doubt.reason), () -> handle(exchange, call));
         } catch (Problem problem) {
             work = () -> call.fail(problem);
         } catch (RuntimeException bug) {

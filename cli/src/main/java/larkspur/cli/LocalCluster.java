@@ -2,6 +2,7 @@ package larkspur.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -13,8 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import larkspur.certs.Authority;
+import larkspur.directory.Atlas;
+import larkspur.directory.Berths;
+import larkspur.directory.v1.Seat;
 import larkspur.node.ClusterSettings;
 import larkspur.node.DataFolder;
+import larkspur.node.JoinClient;
 import larkspur.node.NodeCommand;
 import larkspur.platform.Folders;
 import larkspur.transport.Trust;
@@ -142,7 +147,7 @@ final class LocalCluster {
                     startup.start(member);
                 }
             }
-            // A node that has joined takes the settings from a member, and they may have changed.
+            // A node that has joined takes the addresses from a founder, and they may have changed.
             require(this::silentFounder, startup);
             var foundersAlone = new Deadline(FOUNDERS_PATIENCE);
             require(
@@ -235,11 +240,22 @@ final class LocalCluster {
                 || api().peek(plan.url(id).resolve("/v1/nodes")).isPresent();
     }
 
-    /** The maps of the nodes that run. After a restore they know nothing of the nodes that joined since the backup. */
-    private List<Roll> rolls() {
-        return plan.nodeUrls().stream()
-                .flatMap(url -> api().peek(url.resolve("/v1/nodes")).map(Roll::new).stream())
-                .toList();
+    /**
+     * The maps of the nodes that run. After a restore they know nothing of the nodes that joined since the backup. The API won't do, since
+     * a node checks no key until the peers that are yet to be started have answered it.
+     */
+    private List<Atlas> maps() throws InterruptedException {
+        var client = new JoinClient(secrets.clusterSecret(), trust());
+        List<Atlas> maps = new ArrayList<>();
+        for (URI url : plan.nodeUrls()) {
+            client.mapOf(url).ifPresent(maps::add);
+        }
+        return maps;
+    }
+
+    private static boolean holdsAnything(Atlas map, int id) {
+        return map.berths().stream()
+                .anyMatch(berth -> Berths.nodesNeededBy(berth).contains(id));
     }
 
     /**
@@ -248,15 +264,17 @@ final class LocalCluster {
      *
      * @param unlisted the other members too, since the founders' maps may all be old
      */
-    private void startNeeded(Startup startup, boolean unlisted) throws IOException {
-        Optional<Roll> latest = rolls().stream()
-                .max(Comparator.comparingLong(roll -> roll.moves().version()));
+    private void startNeeded(Startup startup, boolean unlisted) throws IOException, InterruptedException {
+        Optional<Atlas> latest = maps().stream().max(Comparator.comparingLong(Atlas::version));
         for (int id = 0; id < ClusterPlan.MAX_NODES; id++) {
             int number = id;
-            Optional<Roll> listing = latest.filter(roll -> roll.lists(number, plan.url(number)));
+            Optional<Atlas> listing =
+                    latest.filter(map -> map.seatAt(plan.url(number).toString())
+                            .filter(seat -> seat.getNode() == number)
+                            .isPresent());
             boolean needed = plan.members().contains(id)
                     ? unlisted || latest.isEmpty() || listing.isPresent()
-                    : listing.filter(roll -> roll.holds(number) > 0).isPresent()
+                    : listing.filter(map -> holdsAnything(map, number)).isPresent()
                             && Files.isDirectory(node(id).dataDir());
             if (needed && !isStarted(id, startup)) {
                 plan = plan.with(id);
@@ -307,10 +325,12 @@ final class LocalCluster {
     }
 
     /** A node that an operator has declared gone halts when it hears so, and is not started again. Its own map may not say so yet, so all are asked. */
-    private List<Member> forgetGone() {
-        List<Integer> gone = rolls().stream()
-                .flatMap(roll ->
-                        plan.members().stream().filter(id -> roll.state(id).equals("gone")))
+    private List<Member> forgetGone() throws InterruptedException {
+        List<Integer> gone = maps().stream()
+                .flatMap(map -> map.seats().stream())
+                .filter(seat -> seat.getState() == Seat.State.GONE)
+                .map(Seat::getNode)
+                .filter(plan.members()::contains)
                 .distinct()
                 .toList();
         List<Member> forgotten = gone.stream().map(this::node).toList();
@@ -320,7 +340,7 @@ final class LocalCluster {
 
     /** Says what is still in the way. */
     private interface Obstacle {
-        Optional<String> get() throws IOException;
+        Optional<String> get() throws IOException, InterruptedException;
     }
 
     private void require(Obstacle obstacle, Startup startup) throws IOException, InterruptedException {

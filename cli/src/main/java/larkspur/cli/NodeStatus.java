@@ -1,6 +1,7 @@
 package larkspur.cli;
 
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import larkspur.directory.Directory;
 import tools.jackson.databind.JsonNode;
@@ -53,6 +54,14 @@ record NodeStatus(JsonNode json) {
         String awaited = Table.few(
                 replicas().flatMap(replica -> replica.path("waiting_for").valueStream()));
         return awaited.isEmpty() ? "catching up" : "waiting for node " + awaited;
+    }
+
+    /** The flags for which the cluster has other values, or an empty text. */
+    String differingOptions() {
+        return json.path("differing_options")
+                .valueStream()
+                .map(JsonNode::asString)
+                .collect(Collectors.joining(", "));
     }
 
     Stream<JsonNode> damagedReplicas() {

@@ -69,6 +69,16 @@ final class StatusCommand implements Callable<Integer> {
                     "The directory has no leader. Orders don't need it, but nothing is repaired or moved until it has.");
         }
         nodes.forEach(node -> describeWaits(node, out));
+        describeDifferingOptions(nodes, out);
+    }
+
+    private static void describeDifferingOptions(List<NodeStatus> nodes, PrintWriter out) {
+        nodes.stream()
+                .filter(node -> !node.differingOptions().isEmpty())
+                .collect(groupingBy(NodeStatus::differingOptions, TreeMap::new, toList()))
+                .forEach((flags, differing) -> out.printf(
+                        "Node %s was started with another %s than the cluster has. Most founders must have a new value before it counts.%n",
+                        Table.few(differing.stream().map(node -> node.json().path("id"))), flags));
     }
 
     private static void describeBacklog(JsonNode cluster, PrintWriter out) {
@@ -90,6 +100,9 @@ final class StatusCommand implements Callable<Integer> {
         out.printf(
                 "Backlog: %s moving and %s stuck, with a limit of %s; %s finishing a capture or an undo%n",
                 count.apply("moving"), count.apply("stuck"), count.apply("limit"), count.apply("finishing"));
+        if (sums.path("limit").asLong(0) > sums.path("configured_limit").asLong(Long.MAX_VALUE)) {
+            out.printf("The limit is being lowered to %s, as the backlog allows.%n", count.apply("configured_limit"));
+        }
         out.printf(
                 "Dead letters: %s%s%n",
                 count.apply("dead_letters"),

@@ -92,6 +92,11 @@ final class UpCommand implements Callable<Integer> {
     private @Nullable String repairAfter;
 
     @Option(
+            names = "--require-fencing-token",
+            description = "Refuse an order that has no Fencing-Token. Add =false to stop that.")
+    private @Nullable Boolean requireFencingToken;
+
+    @Option(
             names = "--warm-up",
             paramLabel = "TIME",
             description =
@@ -233,6 +238,9 @@ final class UpCommand implements Callable<Integer> {
         options.compute(
                 "--archive",
                 (_, old) -> archive == null ? old : archive.toAbsolutePath().toString());
+        options.compute(
+                "--require-fencing-token",
+                (_, old) -> requireFencingToken == null ? old : requireFencingToken.toString());
         options.compute("--warm-up", (_, old) -> warmUp == null ? old : warmUp);
         options.compute("--archive-after", (_, old) -> archiveAfter == null ? old : archiveAfter);
         options.compute("--feed", (_, old) -> feed == null ? old : feed);

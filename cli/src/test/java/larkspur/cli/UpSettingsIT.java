@@ -33,6 +33,19 @@ class UpSettingsIT {
     }
 
     @Test
+    void aLaterUpMakesTheClusterRequireFencingTokensAndAnotherEndsThat() throws Exception {
+        try (var cluster = TestCluster.up(dir, "--nodes=1", "--shards=1")) {
+            cluster.run("down").succeeded();
+            cluster.run("up", "--require-fencing-token").succeeded();
+            Storefront.body(cluster.storefront(0).place("ada", "basket-1", Basket.PLAIN), 400);
+
+            cluster.run("down").succeeded();
+            cluster.run("up", "--require-fencing-token=false").succeeded();
+            Storefront.body(cluster.storefront(0).place("ada", "basket-1", Basket.PLAIN), 202);
+        }
+    }
+
+    @Test
     void noClusterIsFoundedWithOneCopyOfAService() throws Exception {
         Run.larkspur("up", "--dir=" + dir.resolve("shop"), "--service-nodes=intake=0")
                 .failedWith("must give intake at least 3 nodes");

@@ -91,7 +91,7 @@ class WarmUpIT {
     /** A node that joined would otherwise ask the founders for their settings while their ports are still closed. */
     @Test
     void whileNoOtherNodeWorksAJoinedNodeWarmsUpBeforeItAsksForItsSettings() throws Exception {
-        try (var cluster = TestCluster.up(dir, "--shards=1", "--backlog-limit=12345")) {
+        try (var cluster = TestCluster.up(dir, "--shards=1")) {
             cluster.run("up", "--nodes=4", "--warm-up=0s").succeeded();
             cluster.run("down").succeeded();
             Files.delete(Path.of(cluster.node(3).path("log").asString()));
@@ -103,8 +103,8 @@ class WarmUpIT {
                     .containsSubsequence(
                             "Warmed up",
                             "No member has answered",
-                            "Starting with settings that may be old",
-                            "backlog limit 12345");
+                            "Starting with addresses that may be old",
+                            "Started node 3");
         }
     }
 }

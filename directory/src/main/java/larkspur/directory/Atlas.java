@@ -13,15 +13,17 @@ import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Settings;
 import larkspur.replication.GroupId;
 
-/** One copy of the map: a seat for each node and a berth for each group. Rows are replaced, and never removed. */
+/** One copy of the map: a seat for each node, a berth for each group, and the cluster's settings. Rows are replaced, and never removed. */
 public final class Atlas {
     private final Founding founding;
     private final List<Seat> seats = new ArrayList<>();
     private final Map<GroupId, Berth> berths = new LinkedHashMap<>();
     private String cluster = ClusterId.NONE;
     private List<Era> eras = List.of();
+    private Settings settings = Settings.getDefaultInstance();
     private long version;
 
     Atlas(Founding founding) {
@@ -33,6 +35,18 @@ public final class Atlas {
                     .build());
         }
         founding.berths().forEach(this::put);
+    }
+
+    /** Another node's whole map. */
+    public static Atlas of(Founding founding, News map) {
+        Atlas atlas = new Atlas(founding);
+        atlas.identify(map.getCluster());
+        atlas.apply(map);
+        return atlas;
+    }
+
+    public Settings settings() {
+        return settings;
     }
 
     public long version() {
@@ -110,6 +124,9 @@ public final class Atlas {
             seats.stream().filter(seat -> seat.getVersion() > known).forEach(news::addSeats);
             berths.values().stream().filter(berth -> berth.getVersion() > known).forEach(news::addBerths);
         }
+        if (known < settings.getVersion()) {
+            news.setSettings(settings);
+        }
         return news.build();
     }
 
@@ -120,6 +137,9 @@ public final class Atlas {
         }
         news.getSeatsList().forEach(this::put);
         news.getBerthsList().forEach(this::put);
+        if (news.hasSettings()) {
+            put(news.getSettings());
+        }
         putEras(news.getErasList());
         version = news.getVersion();
         return true;
@@ -161,6 +181,11 @@ public final class Atlas {
             seats.set(seat.getNode(), seat);
         }
         version = Math.max(version, seat.getVersion());
+    }
+
+    void put(Settings changed) {
+        settings = changed;
+        version = Math.max(version, changed.getVersion());
     }
 
     void put(Berth berth) {

@@ -1,11 +1,13 @@
 package larkspur.directory;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Profile;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Setting;
 
 /** What each command does to the map, or why it is refused. */
 final class Commands {
@@ -17,17 +19,22 @@ final class Commands {
     /** The seat may be as it already is. */
     record Granted(Seat seat) implements Ruling {}
 
+    /** A node's options are recorded in its seat, and these settings get new values. Either may change nothing. */
+    record Declared(Seat seat, Map<String, Setting> changed) implements Ruling {}
+
     record Refused(String reason) implements Ruling {}
 
     private Commands() {}
 
-    static Ruling judge(Atlas atlas, Command command) {
+    /** @param version of the map that will show the command */
+    static Ruling judge(Atlas atlas, Command command, long version) {
         return switch (command.getKindCase()) {
             case JOIN -> join(atlas, command.getJoin());
             case DRAIN -> change(atlas, command.getDrain(), Seat.State.DRAINING);
             case RESUME -> change(atlas, command.getResume(), Seat.State.ACTIVE);
             case DECLARE_GONE -> change(atlas, command.getDeclareGone(), Seat.State.GONE);
             case REFRESH -> new Granted(atlas.seats().getFirst());
+            case DECLARE -> SettingsVote.judge(atlas, command.getDeclare(), version);
             case KIND_NOT_SET -> new Refused("The directory's leader doesn't know this command. Upgrade it first.");
         };
     }

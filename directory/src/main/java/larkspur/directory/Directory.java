@@ -56,6 +56,7 @@ public final class Directory {
     private final Inquiry inquiry;
     private final ColdStartWait wait;
     private final ColdStarts coldStarts;
+    private final MapCatchUp catchUp;
     /** Nodes of a younger history, which are dismissed once this one's directory has answered. */
     private final Set<Integer> rivals = new HashSet<>();
 
@@ -65,6 +66,7 @@ public final class Directory {
     private Consumer<String> abandoned = reason -> {
         throw new IllegalStateException(reason);
     };
+    private Runnable settingsListener = () -> {};
     private @Nullable Keeper keeper;
 
     /** Reads the node's last map. */
@@ -86,10 +88,14 @@ public final class Directory {
         this.inquiry = new Inquiry(self, atlas, courier, petitions, vetting, stores, this::setGates);
         this.wait = new ColdStartWait(self.loop(), atlas, this::setGates);
         this.coldStarts = new ColdStarts(atlas, stores);
+        this.catchUp = new MapCatchUp(self, atlas, courier, stores, () -> settingsListener.run());
     }
 
     private Stamp stamp() {
-        return vetting.stamp().toBuilder().setOnHold(inquiry.isHolding()).build();
+        return vetting.stamp().toBuilder()
+                .setOnHold(inquiry.isHolding())
+                .setCaughtUp(catchUp.isDone())
+                .build();
     }
 
     private void setGates() {
@@ -106,6 +112,7 @@ public final class Directory {
         wait.start();
         self.network().listen(Network.Topic.DIRECTORY, this::receive);
         courier.start();
+        catchUp.start();
     }
 
     /** Sets the one listener that hears, in sentences, that this node's folder is not of the cluster in use. It must end the process. */
@@ -116,6 +123,16 @@ public final class Directory {
     /** Whether this node has heard of a working directory since it started, and has the map that stood then. */
     public boolean isConfirmed() {
         return vetting.isConfirmed();
+    }
+
+    /** Sets the one listener that hears when the map has new settings, and when this node {@linkplain #hasCaughtUp has caught up}. */
+    public void onSettings(Runnable listener) {
+        settingsListener = listener;
+    }
+
+    /** Whether this node has had a map as late as its peers' since it started. Until then its settings may be those of an old disk. */
+    public boolean hasCaughtUp() {
+        return catchUp.isDone();
     }
 
     /** Why this node lacks replicas that it should hold, or can't know that it doesn't. */
@@ -186,7 +203,7 @@ public final class Directory {
     /** Why this node's map speaks against declaring a node gone. The directory may be silent for want of that very node. */
     public Optional<String> refusalOfGone(int node) {
         Command command = Command.newBuilder().setDeclareGone(node).build();
-        return Commands.judge(atlas, command) instanceof Commands.Refused(String reason)
+        return Commands.judge(atlas, command, atlas.version() + 1) instanceof Commands.Refused(String reason)
                 ? Optional.of(reason)
                 : Optional.empty();
     }
@@ -220,9 +237,13 @@ public final class Directory {
                 || anyStarted
                 || news.getErasCount() > 0
                 || news.getSeatsCount() > 0
+                || news.hasSettings()
                 || changed.stream().anyMatch(this::concernsThisNode)) {
             inquiry.markFolder();
             MapFile.save(self.disk(), atlas.since(0));
+        }
+        if (news.hasSettings()) {
+            settingsListener.run();
         }
         follow(news.getSeatsList(), changed);
     }
@@ -253,6 +274,7 @@ public final class Directory {
 
     private Store.Leader lead(GroupId group, Store store) {
         coldStarts.lead(group, store);
+        catchUp.finish();
         return onLeading.apply(group, store);
     }
 
@@ -266,6 +288,7 @@ public final class Directory {
                 }
                 Directory.this.adopt(map);
                 vetting.confirm();
+                catchUp.finish();
             }
 
             @Override
@@ -343,6 +366,7 @@ public final class Directory {
 
     private void confirmBy(Stamp stamp) {
         vetting.confirmBy(stamp);
+        catchUp.hear(stamp);
         if (isConfirmed()) {
             wait.end();
         }

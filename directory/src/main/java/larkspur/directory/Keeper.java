@@ -14,6 +14,7 @@ import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Heartbeat;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Setting;
 import larkspur.platform.Loop;
 import larkspur.replication.GroupId;
 import larkspur.replication.Memberships;
@@ -124,7 +125,7 @@ final class Keeper implements Store.Leader {
 
     /** Answers with the refusal, or an empty one, once this node's map shows the command and the moves that follow from it. */
     void execute(Command command, Consumer<String> answer) {
-        switch (Commands.judge(atlas, command)) {
+        switch (Commands.judge(atlas, command, ledger.nextVersion())) {
             case Commands.Refused(String reason) -> verdicts.add(() -> answer.accept(reason));
             // It would stop before any other node had heard of that.
             case Commands.Granted(Seat seat)
@@ -139,6 +140,16 @@ final class Keeper implements Store.Leader {
                 if (change(seat) && seat.getState() == Seat.State.ACTIVE) {
                     // It has until the usual time to make itself heard.
                     heard.put(seat.getNode(), new Heard(review - ABSENT_REVIEWS, 0));
+                }
+                verdicts.add(() -> answer.accept(""));
+            }
+            case Commands.Declared(Seat seat, Map<String, Setting> changed) -> {
+                if (!seat.equals(atlas.seats().get(seat.getNode()))) {
+                    ledger.put(seat.toBuilder());
+                }
+                if (!changed.isEmpty()) {
+                    LOG.info("Node {} has set {}", seat.getNode(), changed.keySet());
+                    ledger.change(changed);
                 }
                 verdicts.add(() -> answer.accept(""));
             }

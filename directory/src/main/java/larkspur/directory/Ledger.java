@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,6 +16,8 @@ import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Era;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Setting;
+import larkspur.directory.v1.Settings;
 import larkspur.platform.StorageFailure;
 import larkspur.replication.Store;
 import larkspur.replication.v1.LogPosition;
@@ -23,6 +26,7 @@ import larkspur.replication.v1.LogPosition;
 final class Ledger {
     private static final char SEATS = 'n';
     private static final char BERTHS = 'g';
+    private static final char SETTINGS = 's';
     /** One row: news with only the cluster's id and its eras. */
     private static final char HISTORY = 'h';
 
@@ -36,6 +40,7 @@ final class Ledger {
         this.atlas = new Atlas(founding);
         read(SEATS, Seat.parser(), atlas::put);
         read(BERTHS, Berth.parser(), atlas::put);
+        read(SETTINGS, Settings.parser(), atlas::put);
         read(HISTORY, News.parser(), row -> {
             atlas.identify(row.getCluster());
             atlas.putEras(row.getErasList());
@@ -55,6 +60,9 @@ final class Ledger {
         if (atlas.apply(missed)) {
             missed.getSeatsList().forEach(this::write);
             missed.getBerthsList().forEach(this::write);
+            if (missed.hasSettings()) {
+                write(missed.getSettings());
+            }
             sealed = atlas.version();
         } else {
             era.setFirstEntry(firstEntry);
@@ -100,6 +108,18 @@ final class Ledger {
         }
     }
 
+    /** Gives these settings new values, under the next number. Every node is told at once. */
+    void change(Map<String, Setting> changed) {
+        Settings.Builder next = atlas.settings().toBuilder().setVersion(nextVersion());
+        next.setNumber(next.getNumber() + 1);
+        changed.forEach((name, setting) -> next.putByName(
+                name, setting.toBuilder().setVersion(nextVersion()).build()));
+        Settings settings = next.build();
+        write(settings);
+        atlas.put(settings);
+        atlas.seats().forEach(seat -> concerned.add(seat.getNode()));
+    }
+
     /** Once this entry has committed, passes on what it changed, and the nodes that have to act on it. */
     void seal(BiConsumer<News, Set<Integer>> committed) {
         if (atlas.version() > sealed) {
@@ -117,6 +137,10 @@ final class Ledger {
 
     private void write(Berth berth) {
         store.put(key(BERTHS, Berths.idOf(berth).toString()), berth.toByteString());
+    }
+
+    private void write(Settings settings) {
+        store.put(key(SETTINGS, ""), settings.toByteString());
     }
 
     private <M> void read(char table, Parser<M> parser, Consumer<M> visitor) {

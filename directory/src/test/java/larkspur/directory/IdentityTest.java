@@ -197,18 +197,26 @@ class IdentityTest {
 
     @Test
     void aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileAnotherFounderRuns() {
-        assertDrainedFounderReturnsWithout(List.of(2));
+        Town town = drainedFounderOnAnEmptyDiskWithout(List.of(2));
+        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
+        assertThat(town.directory(0).doubt()).isEmpty();
     }
 
+    /** The others can't tell it from another cluster's empty founder. They need nothing of it, not even to change the settings. */
     @Test
-    @ExpectedToFail(
-            value = "It knows only the founders, and the others can't tell it from another cluster's empty founder",
-            withExceptions = AssertionError.class)
-    void andWhileNoOtherFounderRuns() {
-        assertDrainedFounderReturnsWithout(List.of(1, 2));
+    void whileNoOtherFounderRunsItStaysOutUntilItJoins() {
+        Town town = drainedFounderOnAnEmptyDiskWithout(List.of(1, 2));
+        assertThat(town.directory(0).doubt()).get().asString().contains("--join");
+        town.awaitCounting();
+
+        town.cluster.kill(0);
+        town.join(3, 0);
+        town.run(15);
+        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
+        assertThat(town.directory(0).doubt()).isEmpty();
     }
 
-    private static void assertDrainedFounderReturnsWithout(List<Integer> down) {
+    private static Town drainedFounderOnAnEmptyDiskWithout(List<Integer> down) {
         Town town = DirectoryTest.movedHouse(new Town(1, 3));
         town.run(15);
         down.forEach(town.cluster::kill);
@@ -217,8 +225,7 @@ class IdentityTest {
         town.cluster.start(0);
         town.leaversMustShowTheId = true;
         town.run(60);
-        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
-        assertThat(town.directory(0).doubt()).isEmpty();
+        return town;
     }
 
     @Test

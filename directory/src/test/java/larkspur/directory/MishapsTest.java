@@ -33,7 +33,7 @@ class MishapsTest {
     }
 
     private static Commands.Ruling judge(Atlas atlas, Command.Builder command) {
-        return Commands.judge(atlas, command.build());
+        return Commands.judge(atlas, command.build(), atlas.version() + 1);
     }
 
     @Test

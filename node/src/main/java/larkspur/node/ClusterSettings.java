@@ -13,11 +13,14 @@ import java.util.stream.Stream;
 import larkspur.api.Keys;
 import larkspur.directory.Founding;
 import larkspur.directory.v1.Profile;
+import larkspur.node.v1.Welcome;
 import larkspur.platform.Buckets;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
- * What all nodes of a cluster are told alike. Founders have it from their options, and pass it to those that join as JSON: add
- * components, and never rename one.
+ * What a node is told about its cluster as it starts. Founders have it from their options, and pass it to those that join as JSON: add
+ * components, and never rename one. A running node takes its keys, limits and times from {@link LiveSettings}.
  *
  * @param nodes each founder's API, by number
  * @param peers where the founders are reached by other nodes, as HOST:PORT
@@ -26,6 +29,7 @@ import larkspur.platform.Buckets;
  * @param keyWindow how long a client's idempotency key is remembered after its order has been archived
  * @param callTimeout how long a call to a provider may take before its outcome counts as unknown
  * @param repairAfter how long a node may be silent before its replicas are rebuilt elsewhere
+ * @param requireFencingToken whether an order without that header is refused
  */
 public record ClusterSettings(
         List<URI> nodes,
@@ -39,7 +43,8 @@ public record ClusterSettings(
         Duration retryBudget,
         Duration keyWindow,
         Duration callTimeout,
-        Duration repairAfter) {
+        Duration repairAfter,
+        boolean requireFencingToken) {
 
     /** Enough for 24 nodes, and even on 3, 4, 6, 8 and 12. */
     public static final int DEFAULT_SHARDS = 24;
@@ -79,6 +84,36 @@ public record ClusterSettings(
         require(repairAfter.isPositive(), "--repair-after must be more than zero");
     }
 
+    /** A member of a later version may know more settings, and one of an earlier version fewer. */
+    static ClusterSettings of(Welcome welcome) {
+        return JsonMapper.shared()
+                .readerFor(ClusterSettings.class)
+                .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .without(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+                .readValue(welcome.getSettings());
+    }
+
+    String toJson() {
+        return JsonMapper.shared().writeValueAsString(this);
+    }
+
+    ClusterSettings withProviders(List<URI> payment, List<URI> warehouse) {
+        return new ClusterSettings(
+                nodes,
+                peers,
+                shards,
+                serviceNodes,
+                payment,
+                warehouse,
+                keys,
+                backlogLimit,
+                retryBudget,
+                keyWindow,
+                callTimeout,
+                repairAfter,
+                requireFencingToken);
+    }
+
     /** For a new cluster. One that an earlier release founded may have fewer, and its layout can't change. */
     public void requireAllCopies() {
         int copies = Math.min(Founding.COPIES, nodes.size());
@@ -105,8 +140,8 @@ public record ClusterSettings(
     /** Leaves the secrets out, so that settings can be logged. */
     @Override
     public String toString() {
-        return "%d founders, %d shards, payment at %s, warehouse at %s, backlog limit %d, retry budget %s"
-                .formatted(nodes.size(), shards, paymentUrls, warehouseUrls, backlogLimit, retryBudget);
+        return "%d founders, %d shards, payment at %s, warehouse at %s"
+                .formatted(nodes.size(), shards, paymentUrls, warehouseUrls);
     }
 
     private static void requirePlacement(String service, List<Integer> numbers, int nodeCount) {

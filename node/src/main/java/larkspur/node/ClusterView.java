@@ -27,6 +27,7 @@ record ClusterView(
         int self,
         Loop loop,
         Directory directory,
+        LiveSettings settings,
         ShardProbe probe,
         Topologies topologies,
         Placement placement,
@@ -82,7 +83,7 @@ record ClusterView(
     @Override
     public Optional<String> whyUseless() {
         return probe.reachesAny()
-                ? Optional.empty()
+                ? settings.doubt().filter(_ -> !settings.acceptsStorefronts())
                 : Optional.of(directory.doubt().orElse("This node knows of no shard that has a leader."));
     }
 

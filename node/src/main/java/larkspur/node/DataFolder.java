@@ -15,6 +15,7 @@ import larkspur.directory.ClusterId;
 import larkspur.directory.History;
 import larkspur.directory.MapFile;
 import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Settings;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
 import larkspur.platform.PrivateFiles;
@@ -27,7 +28,7 @@ import larkspur.storage.StoreFolder;
 public final class DataFolder {
     /** The entries that docs/cluster.md lists, and the drafts of the small files among them. */
     private static final String OWN_NAMES =
-            "(layout|cluster|cluster-id|revoked-keys|regions|welcome)(\\.new)?|map|rebuilding|on-hold|upgraded|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
+            "(layout|cluster|cluster-id|regions|welcome)(\\.new)?|map|rebuilding|on-hold|upgraded|storage\\.lock|log|log-id|log-damaged|log-spares|stores|rehearsal";
 
     private static final String STORES = "stores";
 
@@ -110,6 +111,13 @@ public final class DataFolder {
                     .filter(seat -> seat.getNode() >= founders && seat.getState() != Seat.State.GONE)
                     .map(seat -> URI.create(seat.getProfile().getUrl()))
                     .toList();
+        }
+    }
+
+    /** The cluster's settings, by the folder's map. */
+    static Settings settingsIn(Path folder) {
+        try (FileDisk disk = new FileDisk(folder)) {
+            return MapFile.load(disk).getSettings();
         }
     }
 

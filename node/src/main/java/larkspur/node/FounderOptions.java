@@ -1,16 +1,20 @@
 package larkspur.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import larkspur.api.Keys;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that describe the whole cluster. Its founders are given them, and pass them on to nodes that join. */
+/** The options that describe the whole cluster. Its founders are given them. A node that joins needs none. */
 final class FounderOptions {
     /** Not a space alone, which would turn a passphrase into several short keys. */
     private static final String COMMA = "\\s*,\\s*";
@@ -139,6 +143,11 @@ final class FounderOptions {
                     "How long a node may be silent before its replicas are rebuilt on others (default: ${DEFAULT-VALUE}).")
     Duration repairAfter;
 
+    @Option(
+            names = "--require-fencing-token",
+            description = "Refuse an order that has no Fencing-Token, which makes late tries safe behind a proxy.")
+    boolean requireFencingToken;
+
     int id() {
         return needed("--id", id);
     }
@@ -161,7 +170,47 @@ final class FounderOptions {
                 retryBudget,
                 keyWindow,
                 callTimeout,
-                repairAfter);
+                repairAfter,
+                requireFencingToken);
+    }
+
+    /** The settings of a node that joins: a member's, with the keys, limits and times that it was given itself. */
+    ClusterSettings over(ClusterSettings members, Set<ClusterOption> given) {
+        return new ClusterSettings(
+                members.nodes(),
+                members.peers(),
+                members.shards(),
+                members.serviceNodes(),
+                members.paymentUrls(),
+                members.warehouseUrls(),
+                new Keys(
+                        requireNonNullElse(storefrontKeys, members.keys().storefront()),
+                        requireNonNullElse(operatorKeys, members.keys().operator()),
+                        given.contains(ClusterOption.TOKEN_KEY)
+                                ? tokenKeys
+                                : members.keys().token()),
+                given.contains(ClusterOption.BACKLOG_LIMIT) ? backlogLimit : members.backlogLimit(),
+                given.contains(ClusterOption.RETRY_BUDGET) ? retryBudget : members.retryBudget(),
+                given.contains(ClusterOption.KEY_WINDOW) ? keyWindow : members.keyWindow(),
+                given.contains(ClusterOption.CALL_TIMEOUT) ? callTimeout : members.callTimeout(),
+                given.contains(ClusterOption.REPAIR_AFTER) ? repairAfter : members.repairAfter(),
+                given.contains(ClusterOption.REQUIRE_FENCING_TOKEN)
+                        ? requireFencingToken
+                        : members.requireFencingToken());
+    }
+
+    /** The flags of the cluster's shape and addresses whose values here are not those. They may not have been given at all. */
+    List<String> unlike(ClusterSettings cluster) {
+        return Stream.of(
+                        Map.entry("--nodes", cluster.nodes().equals(nodes)),
+                        Map.entry("--peers", cluster.peers().equals(peers)),
+                        Map.entry("--shards", cluster.shards() == shards),
+                        Map.entry("--service-nodes", cluster.serviceNodes().equals(placements())),
+                        Map.entry("--payment-url", cluster.paymentUrls().equals(paymentUrls)),
+                        Map.entry("--warehouse-url", cluster.warehouseUrls().equals(warehouseUrls)))
+                .filter(same -> !same.getValue())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     private static <T> T needed(String option, @Nullable T value) {

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import larkspur.api.Cluster;
@@ -41,11 +40,7 @@ import larkspur.step.StepService;
 import larkspur.stock.Stock;
 import larkspur.transport.HttpClient;
 
-/**
- * Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does.
- *
- * @param tuner takes the limits and times of other settings for the same cluster, while the node runs
- */
+/** Puts the four services on a node. It touches nothing but what it is given, so a simulation runs it as a process does. */
 public record Node(
         Cluster cluster,
         Directory directory,
@@ -53,7 +48,7 @@ public record Node(
         Stores stores,
         Requests<Request, Reply> requests,
         Supplier<Duration> retryBudget,
-        Consumer<ClusterSettings> tuner) {
+        LiveSettings settings) {
 
     /** Hands its leaderships on and ends all waits for a change. It still forwards requests when it runs the task. */
     public void leave(Runnable done) {
@@ -70,8 +65,10 @@ public record Node(
                         replica.leadership() == null && !replica.waitingFor().isEmpty());
     }
 
-    boolean knowsItsLeaders() {
-        return stores.status().stream().allMatch(replica -> replica.leadership() != null);
+    /** Whether it knows its leaders, and the keys of those who place orders. */
+    boolean isFit() {
+        return settings.acceptsStorefronts()
+                && stores.status().stream().allMatch(replica -> replica.leadership() != null);
     }
 
     /** Opens the node's stores and sets to work. Call it on the loop. */
@@ -86,7 +83,7 @@ public record Node(
             Optional<Archive.Setup> archiveSetup,
             Feed.Setup feedSetup) {
         ClusterSettings settings = own.cluster();
-        AtomicReference<ClusterSettings> current = new AtomicReference<>(settings);
+        AtomicReference<Duration> repairAfter = new AtomicReference<>(settings.repairAfter());
         PaymentClocks clocks = new PaymentClocks(world.loop(), world.wallClock(), paymentRegions, warehouseRegions);
         Directory directory = new Directory(
                 settings.founding(),
@@ -98,12 +95,13 @@ public record Node(
                         world.random(),
                         disk,
                         strain.shortOfDisk(),
-                        () -> requireNonNull(current.get()).repairAfter()),
+                        () -> requireNonNull(repairAfter.get())),
                 stores);
         if (directory.atlas().seats().stream()
                 .anyMatch(seat -> seat.getNode() == own.id() && seat.getState() == Seat.State.GONE)) {
             throw WrongFolder.ofGoneNode(own.id());
         }
+        LiveSettings live = new LiveSettings(own, world.loop(), directory, stores);
         Function<Gate.Endpoint, Gate> newGate = endpoint ->
                 new AdaptiveGate(world.loop()::nanoTime, world.random(), directory.atlas()::activeNodes, endpoint);
         Function<List<HttpClient>, RegionGates> gatesTo = regions -> new RegionGates(
@@ -122,9 +120,16 @@ public record Node(
                 disks::isShort,
                 borrower::relieve,
                 feedAgreement::modeOf);
-        intake.setRetryBudget(settings.retryBudget());
+        live.follow(() -> {
+            LiveSettings.Tuning tuning = live.tuning();
+            repairAfter.set(tuning.repairAfter());
+            intake.setLimits(tuning.backlogLimit(), tuning.keyWindow());
+            intake.setRetryBudget(tuning.retryBudget());
+            payment.setCallTimeout(tuning.callTimeout());
+            warehouse.setCallTimeout(tuning.callTimeout());
+        });
 
-        Supplier<Duration> retryBudget = () -> requireNonNull(current.get()).retryBudget();
+        Supplier<Duration> retryBudget = () -> live.tuning().retryBudget();
         Saga saga = new Saga(
                 own.poisonCustomer()
                         .map(customer -> poisoned(world, customer))
@@ -145,11 +150,14 @@ public record Node(
         Elections elections = new Elections(world.loop(), stores);
         Reports reports = new Reports(
                 world, stores, elections, Map.of("payment", payment, "warehouse", warehouse), feed::trouble);
-        reports.add(report -> report.setDoubt(directory.doubt().orElse("")).setRebuilding(directory.isRebuilding()));
+        reports.add(report ->
+                report.setDoubt(directory.doubt().or(live::doubt).orElse("")).setRebuilding(directory.isRebuilding()));
+        reports.add(live::report);
         Cluster cluster = new ClusterView(
                 own.id(),
                 world.loop(),
                 directory,
+                live,
                 new ShardProbe(world, stores, elections, placement, reports),
                 new Topologies(directory.atlas()),
                 placement,
@@ -158,13 +166,7 @@ public record Node(
                 archive,
                 reports);
         directory.start(saga::lead);
-        return new Node(cluster, directory, archive, stores, requests, retryBudget, changed -> {
-            current.set(changed);
-            intake.setLimits(changed.backlogLimit(), changed.keyWindow());
-            intake.setRetryBudget(changed.retryBudget());
-            payment.setCallTimeout(changed.callTimeout());
-            warehouse.setCallTimeout(changed.callTimeout());
-        });
+        return new Node(cluster, directory, archive, stores, requests, retryBudget, live);
     }
 
     private static List<Participant> participants(

@@ -5,10 +5,12 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import larkspur.archive.Archive;
@@ -16,9 +18,12 @@ import larkspur.directory.v1.Profile;
 import larkspur.feed.Feed;
 import larkspur.node.v1.Welcome;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
@@ -26,11 +31,10 @@ import picocli.CommandLine.Spec;
 /** {@code larkspur node}: turns options into {@link NodeSettings} and runs the node. */
 @Command(name = "node", description = "Run one node in the foreground, until SIGTERM.", sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);
+
     /** Commas or spaces separate the items of a list. */
     static final String LIST = "[,\\s]+";
-
-    /** Between nodes that are started together, apart from their warm-ups. */
-    private static final Duration START_SKEW = Duration.ofSeconds(10);
 
     @Spec
     CommandSpec spec;
@@ -116,9 +120,7 @@ public final class NodeCommand implements Callable<Integer> {
                     quickColdStart && !clusterWorks ? Duration.ZERO : warmUp,
                     !quickColdStart,
                     clusterWorks);
-            List<Integer> revokedKeys = new RevokedKeys(dataDir, clusterSecret).note(settings.cluster(), running);
-            NodeProcess.run(
-                    settings, security, Optional.empty(), revokedKeys, archive, feed, room, begun, clusterWorks);
+            NodeProcess.run(settings, security, Optional.empty(), archive, feed, room, begun, clusterWorks);
         } else {
             Profile profile = checked(() -> joining.profile(tls, listen, zone()));
             Security security = checked(() -> tls.open(profile));
@@ -131,16 +133,14 @@ public final class NodeCommand implements Callable<Integer> {
                     && !DataFolder.isEmpty(dataDir)
                     && showsClusterAtWork(applicant.enquire(security.members()));
             WarmUp begun = WarmUp.begin(dataDir, room, warmUp, true, returns);
-            Welcome welcome = applicant.enter(security.members(), warmUp.plus(START_SKEW));
-            NodeSettings settings =
-                    checked(() -> settings(welcome.getNode(), applicant.profile(), Applicant.settingsOf(welcome)));
+            Welcome welcome = applicant.enter(security.members());
+            NodeSettings settings = checked(() -> settingsOfJoined(welcome, profile));
             claim(settings, false);
             applicant.remember(welcome);
             NodeProcess.run(
                     settings,
                     security,
                     Optional.of(new Admission(applicant, welcome, security.members())),
-                    List.of(),
                     archive,
                     feed,
                     room,
@@ -184,7 +184,7 @@ public final class NodeCommand implements Callable<Integer> {
                     DataFolder.joinedNodes(dataDir, settings.cluster().nodes().size()), security.members());
         }
         try {
-            RegionMoves.settle(settings, running.map(Applicant::settingsOf), security.providers());
+            RegionMoves.settle(settings, running.map(ClusterSettings::of), security.providers());
             return running;
         } catch (RegionMoves.Refusal e) {
             throw new ParameterException(spec.commandLine(), e.getMessage(), e);
@@ -210,11 +210,37 @@ public final class NodeCommand implements Callable<Integer> {
             var _ = feedOptions.setup();
             tls.check(listen, "--nodes", cluster.nodes());
             int number = founding.id();
-            return settings(number, NodeSettings.founder(cluster, number, zone()), cluster);
+            return settings(
+                    number, NodeSettings.founder(cluster, number, zone()), cluster, EnumSet.allOf(ClusterOption.class));
         });
     }
 
-    private NodeSettings settings(int number, Profile profile, ClusterSettings cluster) {
+    private NodeSettings settingsOfJoined(Welcome welcome, Profile profile) {
+        ClusterSettings members = ClusterSettings.of(welcome);
+        List<String> unused =
+                founding.unlike(members).stream().filter(this::isGiven).toList();
+        if (!unused.isEmpty()) {
+            LOG.warn(
+                    "Not using {}. A node that joins goes by the founders, who have other values",
+                    String.join(", ", unused));
+        }
+        Set<ClusterOption> given = EnumSet.allOf(ClusterOption.class);
+        given.removeIf(option -> !isGiven(option.flag));
+        return settings(welcome.getNode(), profile, founding.over(members, given), given);
+    }
+
+    /** Whether a flag, a variable or the config file has set the option. */
+    private boolean isGiven(String flag) {
+        OptionSpec option = spec.findOption(flag);
+        try {
+            return spec.commandLine().getParseResult().hasMatchedOption(option)
+                    || spec.defaultValueProvider().defaultValue(option) != null;
+        } catch (Exception e) {
+            throw new IllegalStateException("The options have been read once already", e);
+        }
+    }
+
+    private NodeSettings settings(int number, Profile profile, ClusterSettings cluster, Set<ClusterOption> given) {
         return new NodeSettings(
                 number,
                 profile,
@@ -222,7 +248,8 @@ public final class NodeCommand implements Callable<Integer> {
                 listen,
                 clusterSecret,
                 Optional.ofNullable(poisonCustomer).filter(customer -> !customer.isEmpty()),
-                cluster);
+                cluster,
+                given);
     }
 
     private String zone() {

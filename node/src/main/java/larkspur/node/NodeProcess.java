@@ -5,10 +5,10 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
@@ -19,11 +19,9 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import larkspur.api.HttpApi;
 import larkspur.archive.Archive;
-import larkspur.directory.Atlas;
 import larkspur.directory.MapFile;
 import larkspur.feed.Feed;
 import larkspur.intake.v1.LetterCounts;
-import larkspur.node.v1.Welcome;
 import larkspur.pages.Pages;
 import larkspur.platform.Disk;
 import larkspur.platform.Folders;
@@ -59,12 +57,14 @@ final class NodeProcess {
 
     private static final String WARMING_UP = "It is warming up.";
 
-    /** @param server empty until the HTTP port is open */
+    /**
+     * @param addresses empty for a founder
+     * @param server empty until the HTTP port is open
+     */
     private record Running(
             Node node,
             Disk disk,
-            HttpApi api,
-            ProviderClients providers,
+            Optional<JoinedAddresses> addresses,
             Reception reception,
             AtomicReference<@Nullable HttpServer> server,
             AtomicBoolean warmingUp) {}
@@ -76,6 +76,8 @@ final class NodeProcess {
                 settings.dataDir(),
                 "node " + settings.id() + " in " + settings.cluster().founding().fingerprint(),
                 settings.clusterSecret());
+        // Release 0.3.0 kept a founder's keys there.
+        Files.deleteIfExists(settings.dataDir().resolve("revoked-keys"));
         Folders.makeDurable(settings.dataDir());
     }
 
@@ -83,14 +85,12 @@ final class NodeProcess {
      * Returns only by throwing. On SIGTERM it hands its leaderships on and answers the requests that it has; it has nothing to save.
      *
      * @param admission empty for a founder
-     * @param revokedKeys a founder's notes of {@link RevokedKeys}
      * @param clusterWorks whether another node has shown that. Callers are then better off there until this one has reached its peers
      */
     static void run(
             NodeSettings settings,
             Security security,
             Optional<Admission> admission,
-            List<Integer> revokedKeys,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -117,8 +117,7 @@ final class NodeProcess {
         boolean listensLater = warmUp.isPending() || clusterWorks;
         Consumer<Running> listen = started -> listen(settings, security, loop, started);
         Running running = loop.call(() -> {
-            Running started = start(
-                    settings, security, admission, revokedKeys, archive, feed, room, loop, pace, network, regions);
+            Running started = start(settings, security, admission, archive, feed, room, loop, pace, network, regions);
             setWarmingUp(started, listensLater);
             if (!listensLater) {
                 listen.accept(started);
@@ -135,11 +134,8 @@ final class NodeProcess {
             if (admission.isPresent()) {
                 admission
                         .get()
-                        .awaitFounder(
-                                () -> loop.call(
-                                        () -> urlsOf(running.node.directory().atlas())),
-                                current -> loop.execute(
-                                        () -> takeLate(current, settings.cluster(), regions, network, running)));
+                        .awaitFounder(welcome -> loop.execute(
+                                () -> running.addresses.orElseThrow().take(welcome)));
             }
             Thread.currentThread().join();
         } finally {
@@ -163,11 +159,11 @@ final class NodeProcess {
             patience.countDown();
         }));
         warmUp.finish(running.disk);
-        boolean fit = loop.call(running.node::knowsItsLeaders);
+        boolean fit = loop.call(running.node::isFit);
         while (!fit && !patience.await(LOOK.toMillis(), TimeUnit.MILLISECONDS)) {
-            fit = loop.call(running.node::knowsItsLeaders);
+            fit = loop.call(running.node::isFit);
         }
-        LOG.info(fit ? "All replicas have a leader" : "Some replicas have no leader yet");
+        LOG.info(fit ? "All replicas have a leader" : "Some replicas have no leader yet, or the keys are not known");
         loop.call(() -> {
             listen.accept(running);
             setWarmingUp(running, false);
@@ -180,40 +176,10 @@ final class NodeProcess {
         running.node.stores().setWarmingUp(cold);
     }
 
-    /** Without the nodes that have left, whose machines may be off for good. */
-    private static List<URI> urlsOf(Atlas atlas) {
-        return atlas.seats().stream()
-                .filter(seat -> !atlas.hasLeft(seat.getNode()))
-                .map(seat -> URI.create(seat.getProfile().getUrl()))
-                .toList();
-    }
-
-    /** Takes up a founder's settings that came only after this node had started. */
-    private static void takeLate(
-            Welcome welcome, ClusterSettings used, ProviderRegions regions, PeerNetwork network, Running running) {
-        ClusterSettings current = Applicant.settingsOf(welcome);
-        running.api.replaceKeys(current.keys());
-        // The two would not connect, and this node may hold calls that it made at other records.
-        if (!used.founding().fingerprint().equals(current.founding().fingerprint())
-                || regions.objectionTo(ProviderRegions.ofJoined(welcome).text()).isPresent()) {
-            String doubt =
-                    "This node started while no founder answered, and the founders now have other providers or shards. Restart it.";
-            LOG.warn(doubt);
-            running.node.cluster().addToReports(report -> report.setDoubt(doubt));
-            return;
-        }
-        network.relist(current.peers().stream().map(NodeProcess::peer).toList());
-        running.providers.moveTo(current);
-        running.reception.handOn(welcome);
-        running.node.tuner().accept(current);
-        LOG.info("Took up a founder's settings: {}", current);
-    }
-
     private static Running start(
             NodeSettings settings,
             Security security,
             Optional<Admission> admission,
-            List<Integer> revokedKeys,
             Optional<Archive.Setup> archive,
             Feed.Setup feed,
             DiskRoom room,
@@ -264,6 +230,7 @@ final class NodeProcess {
                         room::isFilling),
                 archive,
                 feed);
+        ProviderSettings.addTo(node.settings().options(), regions);
         network.belongTo(new ClusterTerms(node.directory().atlas()));
         node.directory().onAbandoned(reason -> halt(reason, WrongFolder.EXIT_CODE));
         admission
@@ -282,18 +249,13 @@ final class NodeProcess {
         security.report(registry);
         HttpApi api =
                 new HttpApi(loop, node.cluster(), settings.cluster().keys(), InstantSource.system(), random, registry);
+        node.settings().govern(api);
         Reception reception = new Reception(
-                settings,
-                admission.isEmpty(),
-                regions.regions(),
-                revokedKeys,
-                list,
-                node.directory(),
-                pace,
-                new Pages(api));
-        admission.map(Admission::welcome).ifPresent(reception::handOn);
-        Running running = new Running(
-                node, folder.disk(), api, providers, reception, new AtomicReference<>(), new AtomicBoolean());
+                settings, admission.isEmpty(), regions.regions(), list, node.directory(), pace, new Pages(api));
+        Optional<JoinedAddresses> addresses =
+                admission.map(given -> new JoinedAddresses(given.welcome(), node, network, providers, reception));
+        Running running =
+                new Running(node, folder.disk(), addresses, reception, new AtomicReference<>(), new AtomicBoolean());
         node.cluster().addToReports(report -> {
             if (running.warmingUp.get()) {
                 report.setDoubt(WARMING_UP);
@@ -319,7 +281,7 @@ final class NodeProcess {
         running.server.set(server);
     }
 
-    private static InetSocketAddress peer(String address) {
+    static InetSocketAddress peer(String address) {
         return Checks.address("--peer", address);
     }
 

@@ -4,8 +4,10 @@ import static larkspur.node.Checks.require;
 
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import larkspur.directory.v1.Profile;
 
 /**
@@ -14,6 +16,7 @@ import larkspur.directory.v1.Profile;
  * @param profile how others reach it. It binds the ports of its URL and its peer address
  * @param listen the address to bind
  * @param poisonCustomer for drills: payment's handler throws on this customer's orders
+ * @param given those of the cluster's options that this node has itself, and not only from the member that it joined
  */
 public record NodeSettings(
         int id,
@@ -22,7 +25,8 @@ public record NodeSettings(
         String listen,
         String clusterSecret,
         Optional<String> poisonCustomer,
-        ClusterSettings cluster) {
+        ClusterSettings cluster,
+        Set<ClusterOption> given) {
 
     /** By default a node's peers reach it this far above its API's port. */
     public static final int PEER_PORT_OFFSET = 100;
@@ -33,6 +37,18 @@ public record NodeSettings(
         require(
                 !cluster.keys().contains(clusterSecret),
                 "--cluster-secret and the keys must differ, since each grants other rights");
+    }
+
+    /** For a node that is given all of the cluster's options, as a founder is. */
+    public NodeSettings(
+            int id,
+            Profile profile,
+            Path dataDir,
+            String listen,
+            String clusterSecret,
+            Optional<String> poisonCustomer,
+            ClusterSettings cluster) {
+        this(id, profile, dataDir, listen, clusterSecret, poisonCustomer, cluster, EnumSet.allOf(ClusterOption.class));
     }
 
     /** The profile of one of the nodes that the cluster is created with. */

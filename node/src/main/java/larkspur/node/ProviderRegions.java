@@ -36,7 +36,7 @@ record ProviderRegions(Regions regions, boolean founder) implements Terms {
         if (welcome.hasRegions()) {
             return new ProviderRegions(welcome.getRegions(), false);
         }
-        Regions.Builder regions = of(Applicant.settingsOf(welcome)).toBuilder();
+        Regions.Builder regions = of(ClusterSettings.of(welcome)).toBuilder();
         regions.getPaymentBuilderList().forEach(region -> region.setInherited(true));
         regions.getWarehouseBuilderList().forEach(region -> region.setInherited(true));
         return new ProviderRegions(regions.build(), false);

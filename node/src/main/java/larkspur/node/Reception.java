@@ -3,7 +3,6 @@ package larkspur.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import larkspur.directory.ClusterId;
@@ -17,7 +16,6 @@ import larkspur.transport.Exchange;
 import larkspur.transport.HttpHandler;
 import larkspur.transport.HttpResponse;
 import larkspur.transport.Pace;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Takes in nodes that join, on the API's port, and leaves every other request to the API. */
 record Reception(
@@ -36,7 +34,6 @@ record Reception(
             NodeSettings settings,
             boolean firstHand,
             Regions regions,
-            List<Integer> revokedKeys,
             ListConfirmation list,
             Directory directory,
             Pace pace,
@@ -45,9 +42,8 @@ record Reception(
                 settings,
                 firstHand,
                 new AtomicReference<>(Welcome.newBuilder()
-                        .setSettings(JsonMapper.shared().writeValueAsString(settings.cluster()))
+                        .setSettings(settings.cluster().toJson())
                         .setRegions(regions)
-                        .addAllReplaced(revokedKeys)
                         .build()),
                 list,
                 directory,
@@ -55,7 +51,7 @@ record Reception(
                 api);
     }
 
-    /** From now on it passes on the settings that this node was given here. */
+    /** From now on it passes on the addresses that this node was given here. */
     void handOn(Welcome given) {
         handedOn.set(given.toBuilder()
                 .setRegions(ProviderRegions.ofJoined(given).regions())
@@ -129,9 +125,6 @@ record Reception(
                 .setCalls(list.isConfirmed())
                 .setMap(directory.atlas().since(0))
                 .setConfirmed(directory.isConfirmed());
-        if (firstHand) {
-            welcome.setIssuedMillis(System.currentTimeMillis());
-        }
         return HttpResponse.of(
                 200,
                 "application/octet-stream",

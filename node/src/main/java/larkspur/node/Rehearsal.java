@@ -107,7 +107,8 @@ final class Rehearsal {
                 hour,
                 hour,
                 hour,
-                hour);
+                hour,
+                false);
         List<HttpClient> nodes = IntStream.range(0, NODES)
                 .mapToObj(id -> new NodeSettings(
                         id,

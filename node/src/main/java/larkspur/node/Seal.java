@@ -6,9 +6,11 @@ import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.Optional;
 import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
+import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -26,9 +28,37 @@ record Seal(String secret, String purpose) {
         return new Seal(secret, "larkspur welcome 2");
     }
 
+    /** For the value of one of the cluster's settings. */
+    static Seal ofSetting(String secret, String name) {
+        return new Seal(secret, "larkspur setting 1 " + name);
+    }
+
     byte[] close(byte[] plain) {
         byte[] nonce = new byte[NONCE_BYTES];
         new SecureRandom().nextBytes(nonce);
+        return close(plain, nonce);
+    }
+
+    /** Equal texts give equal bytes, which can be compared without the secret. The nonce is a MAC of the text, so only those share one. */
+    byte[] closeRepeatably(byte[] plain) {
+        try {
+            Mac mac = Mac.getInstance("HmacSHA256");
+            mac.init(new SecretKeySpec(new Seal(secret, purpose + " nonce").key(), mac.getAlgorithm()));
+            return close(plain, Arrays.copyOf(mac.doFinal(plain), NONCE_BYTES));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private byte[] close(byte[] plain, byte[] nonce) {
         try {
             byte[] sealed = cipher(Cipher.ENCRYPT_MODE, nonce).doFinal(plain);
             return ByteBuffer.allocate(NONCE_BYTES + sealed.length)
@@ -60,12 +90,15 @@ record Seal(String secret, String purpose) {
         return purpose;
     }
 
+    private byte[] key() {
+        return sha256((purpose + "\n" + secret).getBytes(UTF_8));
+    }
+
     private Cipher cipher(int mode, byte[] startsWithNonce) throws GeneralSecurityException {
-        byte[] key = MessageDigest.getInstance("SHA-256").digest((purpose + "\n" + secret).getBytes(UTF_8));
         Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
         cipher.init(
                 mode,
-                new SecretKeySpec(key, "AES"),
+                new SecretKeySpec(key(), "AES"),
                 new GCMParameterSpec(TAG_BYTES * Byte.SIZE, startsWithNonce, 0, NONCE_BYTES));
         return cipher;
     }

@@ -12,31 +12,31 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import larkspur.api.Keys;
 import larkspur.directory.ClusterId;
 import larkspur.directory.History;
+import larkspur.directory.MapFile;
 import larkspur.directory.v1.News;
 import larkspur.directory.v1.Profile;
+import larkspur.directory.v1.Settings;
 import larkspur.node.v1.Application;
 import larkspur.node.v1.Regions;
 import larkspur.node.v1.Welcome;
+import larkspur.storage.FileDisk;
 import larkspur.transport.Trust;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import tools.jackson.databind.json.JsonMapper;
 
-/** Where a node that has joined gets its settings when it starts again. */
+/** Where a node that has joined gets the founders' and providers' addresses when it starts again. */
 class ApplicantTest {
     private static final String SECRET = "secret";
-    private static final long OLD_LIMIT = 100;
-    private static final long NEW_LIMIT = 200;
+    private static final URI OLD_PROVIDER = URI.create("http://old.invalid:8080");
+    private static final URI NEW_PROVIDER = URI.create("http://new.invalid:8080");
 
     private final List<HttpServer> servers = new ArrayList<>();
     private final List<Application> applications = new CopyOnWriteArrayList<>();
@@ -44,24 +44,23 @@ class ApplicantTest {
     @TempDir
     Path folder;
 
-    @TempDir
-    Path foundersFolder;
-
     @AfterEach
     void stopServers() {
         servers.forEach(server -> server.stop(0));
     }
 
     @Test
-    void itWaitsForAFounderThatIsStartingToo() throws Exception {
+    void itStartsWithoutAFounderAndGoesOnAskingForOne() throws Exception {
         HttpServer founder = server();
-        answer(founder, 4, welcome(founder, NEW_LIMIT).setFirstHand(true));
+        answer(founder, 4, welcome(founder, NEW_PROVIDER).setFirstHand(true));
         Applicant applicant = applicant(founder);
-        applicant.remember(welcome(founder, OLD_LIMIT).build());
+        applicant.remember(welcome(founder, OLD_PROVIDER).build());
 
-        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ofMinutes(5));
+        Welcome welcome = applicant.enter(Trust.SYSTEM);
+        List<URI> providers = new ArrayList<>(List.of(providerOf(welcome)));
+        new Admission(applicant, welcome, Trust.SYSTEM).awaitFounder(later -> providers.add(providerOf(later)));
 
-        assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(NEW_LIMIT);
+        assertThat(providers).containsExactly(OLD_PROVIDER, NEW_PROVIDER);
     }
 
     @Test
@@ -69,36 +68,35 @@ class ApplicantTest {
         HttpServer oldAddress = server();
         HttpServer founder = server();
         HttpServer member = server();
-        answer(founder, 0, welcome(founder, NEW_LIMIT).setFirstHand(true));
-        answer(member, 0, welcome(founder, OLD_LIMIT));
-        Welcome stored = welcome(oldAddress, OLD_LIMIT).build();
+        answer(founder, 0, welcome(founder, NEW_PROVIDER).setFirstHand(true));
+        answer(member, 0, welcome(founder, OLD_PROVIDER));
+        Welcome stored = welcome(oldAddress, OLD_PROVIDER).build();
 
-        Welcome welcome =
-                applicant(member).withFoundersSettings(stored, Trust.SYSTEM).orElse(stored);
+        Welcome welcome = applicant(member).askFounders(stored, Trust.SYSTEM).orElse(stored);
 
-        assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(NEW_LIMIT);
+        assertThat(providerOf(welcome)).isEqualTo(NEW_PROVIDER);
     }
 
     /** A founder that was drained has left its machine to another cluster with the same secret. */
     @ParameterizedTest
     @ValueSource(strings = {ClusterId.NONE, "other"})
-    void itTakesNoSettingsFromAFounderThatIsNotOfItsCluster(String foundersCluster) throws Exception {
+    void itTakesNoAddressesFromAFounderThatIsNotOfItsCluster(String foundersCluster) throws Exception {
         HttpServer founder = server();
         answer(
                 founder,
                 0,
-                welcome(founder, NEW_LIMIT)
+                welcome(founder, NEW_PROVIDER)
                         .setFirstHand(true)
                         .setMap(News.newBuilder().setCluster(foundersCluster)));
         Applicant applicant = applicant(founder, "shop");
-        applicant.remember(welcome(founder, OLD_LIMIT)
+        applicant.remember(welcome(founder, OLD_PROVIDER)
                 .setMap(News.newBuilder().setCluster("shop"))
                 .build());
 
-        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ZERO);
+        Welcome welcome = applicant.enter(Trust.SYSTEM);
 
-        assertThat(Applicant.settingsOf(welcome).backlogLimit()).isEqualTo(OLD_LIMIT);
-        assertThat(applicant.withFoundersSettings(welcome, Trust.SYSTEM)).isEmpty();
+        assertThat(providerOf(welcome)).isEqualTo(OLD_PROVIDER);
+        assertThat(applicant.askFounders(welcome, Trust.SYSTEM)).isEmpty();
     }
 
     /** Otherwise another cluster at a founder's old address would take it for its own node of that number. */
@@ -106,12 +104,12 @@ class ApplicantTest {
     void itNamesItsClusterWheneverItAsksForSettings() throws Exception {
         HttpServer founder = server();
         Welcome.Builder welcome =
-                welcome(founder, OLD_LIMIT).setMap(News.newBuilder().setCluster("shop"));
+                welcome(founder, OLD_PROVIDER).setMap(News.newBuilder().setCluster("shop"));
         answer(founder, 0, welcome);
         Applicant applicant = applicant(founder, "shop");
         applicant.remember(welcome.build());
 
-        applicant.withFoundersSettings(applicant.enter(Trust.SYSTEM, Duration.ZERO), Trust.SYSTEM);
+        applicant.askFounders(applicant.enter(Trust.SYSTEM), Trust.SYSTEM);
 
         assertThat(applications).extracting(Application::getCluster).containsOnly("shop");
     }
@@ -119,170 +117,34 @@ class ApplicantTest {
     /** No founder runs, and the member that answers is on an old disk. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void itKeepsItsSettingsIfAMembersAreOlder(boolean memberIsConfirmed) throws Exception {
+    void itKeepsItsProvidersIfAMembersSettingsAreOlder(boolean memberIsConfirmed) throws Exception {
         HttpServer founder = server();
         HttpServer member = server();
-        answer(member, 0, welcome(founder, OLD_LIMIT).setIssuedMillis(1).setConfirmed(memberIsConfirmed));
+        answer(
+                member,
+                0,
+                welcome(founder, OLD_PROVIDER).setMap(map(1, OLD_PROVIDER)).setConfirmed(memberIsConfirmed));
         Applicant applicant = applicant(member);
-        Regions regions = ProviderRegions.of(List.of(URI.create("http://moved.invalid")), List.of());
-        Welcome stored = welcome(founder, NEW_LIMIT)
-                .setIssuedMillis(2)
-                .setRegions(regions)
-                .setFirstHand(true)
-                .build();
-        applicant.remember(stored);
+        applicant.remember(welcome(founder, OLD_PROVIDER).setFirstHand(true).build());
+        store(map(2, NEW_PROVIDER));
 
-        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ZERO);
+        Welcome welcome = applicant.enter(Trust.SYSTEM);
 
-        assertThat(welcome.getSettings()).isEqualTo(stored.getSettings());
-        assertThat(welcome.getRegions()).isEqualTo(regions);
+        assertThat(providerOf(welcome)).isEqualTo(NEW_PROVIDER);
+        assertThat(welcome.getRegions()).isEqualTo(ProviderRegions.of(List.of(NEW_PROVIDER), List.of(NEW_PROVIDER)));
         assertThat(welcome.getFirstHand()).isFalse();
     }
 
     @Test
-    void alsoIfTheFoundersClockWentBackBetweenTheTwo() throws Exception {
+    void onAnOldDiskItTakesTheProvidersOfAMemberWithLaterSettings() throws Exception {
         HttpServer founder = server();
         HttpServer member = server();
-        Welcome.Builder old = welcome(founder, OLD_LIMIT).setIssuedMillis(2);
-        answer(founder, 0, welcome(founder, NEW_LIMIT).setIssuedMillis(1).setFirstHand(true));
-        answer(member, 0, old);
+        answer(member, 0, welcome(founder, NEW_PROVIDER).setMap(map(2, NEW_PROVIDER)));
         Applicant applicant = applicant(member);
-        applicant.remember(old.build());
-        applicant.remember(applicant.enter(Trust.SYSTEM, Duration.ZERO));
-        founder.stop(0);
+        applicant.remember(welcome(founder, OLD_PROVIDER).build());
+        store(map(1, OLD_PROVIDER));
 
-        assertThat(limitOf(applicant.enter(Trust.SYSTEM, Duration.ZERO))).isEqualTo(NEW_LIMIT);
-    }
-
-    @Test
-    void itFollowsAMemberBackToSettingsThatAFounderHasPutBack() throws Exception {
-        HttpServer founder = server();
-        HttpServer member = server();
-        Welcome first = welcome(founder, OLD_LIMIT).setIssuedMillis(1).build();
-        Welcome second = given(first, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
-        answer(member, 0, given(second, welcome(founder, OLD_LIMIT).setIssuedMillis(3)).toBuilder());
-        Applicant applicant = applicant(member);
-        applicant.remember(second);
-
-        assertThat(limitOf(applicant.enter(Trust.SYSTEM, Duration.ZERO))).isEqualTo(OLD_LIMIT);
-    }
-
-    /** It has had a new disk since, and so never saw the change that was taken back. */
-    @Test
-    void andKeepsThoseThoughAnOldDiskSawThemReplaced() throws Exception {
-        HttpServer founder = server();
-        HttpServer member = server();
-        Welcome first = welcome(founder, OLD_LIMIT).setIssuedMillis(1).build();
-        Welcome oldDisk = given(first, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
-        answer(member, 0, oldDisk.toBuilder());
-        Welcome own = welcome(founder, OLD_LIMIT).setIssuedMillis(3).build();
-
-        assertThat(applicant(member).withLaterSettings(own, List.of(), Trust.SYSTEM))
-                .isEmpty();
-        assertThat(SettingsOrder.isLater(own, oldDisk)).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void anOldDiskLosesToANodeThatJoinedAfterTheFoundersClockWentBack(boolean oldDiskIsConfirmed) throws Exception {
-        HttpServer founder = server();
-        HttpServer member = server();
-        answer(member, 0, start(founder, "old").setIssuedMillis(9).setConfirmed(oldDiskIsConfirmed));
-        start(founder, "old", "new");
-        start(founder, "new");
-        Welcome joinedSince = start(founder, "new").setIssuedMillis(2).build();
-        Applicant applicant = applicant(member);
-        applicant.remember(joinedSince);
-
-        assertThat(applicant.withLaterSettings(joinedSince, List.of(), Trust.SYSTEM))
-                .isEmpty();
-        assertThat(applicant.enter(Trust.SYSTEM, Duration.ZERO).getSettings()).isEqualTo(joinedSince.getSettings());
-    }
-
-    @Test
-    @ExpectedToFail(value = "it looks the same as a key that was put back", withExceptions = AssertionError.class)
-    void andTakesThatNodesKeys() throws Exception {
-        HttpServer founder = server();
-        Welcome oldDisk = start(founder, "old").setIssuedMillis(9).build();
-        Welcome joinedSince = start(founder, "new").setIssuedMillis(2).build();
-
-        assertThat(SettingsOrder.isLater(joinedSince, oldDisk)).isTrue();
-    }
-
-    @Test
-    void aKeyThatAFounderHasPutBackIsTaken() throws Exception {
-        HttpServer founder = server();
-        start(founder, "old", "new");
-        Welcome without = start(founder, "new").setIssuedMillis(1).build();
-        Welcome putBack = start(founder, "old", "new").setIssuedMillis(2).build();
-
-        assertThat(SettingsOrder.isLater(putBack, without)).isTrue();
-    }
-
-    @Test
-    void aKeyThatOneFounderHadByMistakeDoesNotSpread() throws Exception {
-        HttpServer founder = server();
-        Welcome anotherFounders = start(founder, "right").setIssuedMillis(2).build();
-        Welcome mistaken = start(founder, "mistyped").setIssuedMillis(1).build();
-
-        assertThat(SettingsOrder.mayBeLater(mistaken, anotherFounders)).isFalse();
-        assertThat(SettingsOrder.isLater(
-                        anotherFounders.toBuilder().setFirstHand(true).build(), mistaken))
-                .isTrue();
-    }
-
-    @Test
-    void aFounderOnANewDiskLearnsOfRevokedKeysFromAnother(@TempDir Path newDisk) throws Exception {
-        HttpServer founder = server();
-        start(founder, "old");
-        Welcome running = start(founder, "new").setFirstHand(true).build();
-        RevokedKeys revoked = new RevokedKeys(newDisk, SECRET);
-        revoked.note(Applicant.settingsOf(running), Optional.of(running));
-
-        assertThat(revoked.note(Applicant.settingsOf(running), Optional.empty()))
-                .hasSize(1)
-                .isEqualTo(running.getReplacedList());
-    }
-
-    @Test
-    void aClockThatWentBackBeforeTheChangeIsNoticedToo() throws Exception {
-        HttpServer founder = server();
-        Welcome oldDisk = welcome(founder, OLD_LIMIT).setIssuedMillis(9).build();
-        Welcome restarted = given(oldDisk, welcome(founder, OLD_LIMIT).setIssuedMillis(1));
-        Welcome changed = given(restarted, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
-
-        assertThat(SettingsOrder.isLater(oldDisk, changed)).isFalse();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void ofSettingsThatAnEarlierReleaseStoredOnlyThoseOfAClusterAtWorkReplaceItsOwn(boolean atWork) throws Exception {
-        HttpServer founder = server();
-        HttpServer member = server();
-        answer(member, 0, welcome(founder, NEW_LIMIT).setConfirmed(atWork));
-        Applicant applicant = applicant(member);
-        applicant.remember(welcome(founder, OLD_LIMIT).build());
-
-        Welcome welcome = applicant.enter(Trust.SYSTEM, Duration.ZERO);
-
-        assertThat(limitOf(welcome)).isEqualTo(atWork ? NEW_LIMIT : OLD_LIMIT);
-        assertThat(welcome.hasRegions()).isFalse();
-    }
-
-    /** Its --join names only the founder, which comes up last. */
-    @Test
-    void onAnOldDiskItTakesTheSettingsOfANodeThatStartsLater() throws Exception {
-        HttpServer founder = server();
-        HttpServer other = server();
-        answer(other, 0, welcome(founder, NEW_LIMIT).setIssuedMillis(2));
-        answer(founder, 4, welcome(founder, NEW_LIMIT + 1).setFirstHand(true));
-        Welcome old = welcome(founder, OLD_LIMIT).setIssuedMillis(1).build();
-        List<Long> limits = new ArrayList<>();
-
-        new Admission(applicant(founder), old, Trust.SYSTEM)
-                .awaitFounder(() -> List.of(urlOf(other)), welcome -> limits.add(limitOf(welcome)));
-
-        assertThat(limits).containsExactly(NEW_LIMIT, NEW_LIMIT + 1);
+        assertThat(providerOf(applicant.enter(Trust.SYSTEM))).isEqualTo(NEW_PROVIDER);
     }
 
     @Test
@@ -291,32 +153,32 @@ class ApplicantTest {
         answer(
                 other,
                 0,
-                welcome(other, NEW_LIMIT)
-                        .setIssuedMillis(2)
-                        .setMap(News.newBuilder().setCluster("other")));
-        Welcome own = welcome(other, OLD_LIMIT).build();
+                welcome(other, NEW_PROVIDER).setMap(map(2, NEW_PROVIDER).setCluster("other")));
+        Applicant applicant = applicant(other, "shop");
+        applicant.remember(welcome(other, OLD_PROVIDER)
+                .setMap(News.newBuilder().setCluster("shop"))
+                .build());
 
-        assertThat(applicant(other, "shop").withLaterSettings(own, List.of(), Trust.SYSTEM))
-                .isEmpty();
+        assertThat(providerOf(applicant.enter(Trust.SYSTEM))).isEqualTo(OLD_PROVIDER);
     }
 
-    /** What a node hands on once a founder has replaced its settings with these. */
-    private static Welcome given(Welcome former, Welcome.Builder founders) {
-        return SettingsOrder.succeed(former, founders.setFirstHand(true).build()).toBuilder()
-                .setFirstHand(false)
-                .build();
+    private static News.Builder map(long settingsNumber, URI provider) {
+        Settings.Builder settings = Settings.newBuilder().setNumber(settingsNumber);
+        Regions regions = ProviderRegions.of(List.of(provider), List.of(provider));
+        for (ProviderKind kind : ProviderKind.values()) {
+            settings.putByName(kind.option, ProviderSettings.settingOf(kind, regions));
+        }
+        return News.newBuilder().setVersion(settingsNumber).setSettings(settings);
     }
 
-    /** What a founder gives out once it has started with these storefront keys. */
-    private Welcome.Builder start(HttpServer founder, String... storefrontKeys) throws IOException {
-        Welcome.Builder welcome =
-                welcome(founder, OLD_LIMIT, new Keys(List.of(storefrontKeys), List.of("operator"), List.of()));
-        return welcome.addAllReplaced(
-                new RevokedKeys(foundersFolder, SECRET).note(Applicant.settingsOf(welcome.build()), Optional.empty()));
+    private void store(News.Builder map) {
+        try (FileDisk disk = new FileDisk(folder)) {
+            MapFile.save(disk, map.build());
+        }
     }
 
-    private static long limitOf(Welcome welcome) {
-        return Applicant.settingsOf(welcome).backlogLimit();
+    private static URI providerOf(Welcome welcome) {
+        return ClusterSettings.of(welcome).paymentUrls().getFirst();
     }
 
     private Applicant applicant(HttpServer member) {
@@ -358,12 +220,8 @@ class ApplicantTest {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
 
-    private static Welcome.Builder welcome(HttpServer founder, long backlogLimit) {
-        return welcome(founder, backlogLimit, Keys.of("storefront", "operator"));
-    }
-
-    private static Welcome.Builder welcome(HttpServer founder, long backlogLimit, Keys keys) {
-        List<URI> provider = List.of(URI.create("http://provider.invalid:8080"));
+    private static Welcome.Builder welcome(HttpServer founder, URI providerUrl) {
+        List<URI> provider = List.of(providerUrl);
         Duration minute = Duration.ofMinutes(1);
         ClusterSettings settings = new ClusterSettings(
                 List.of(urlOf(founder)),
@@ -372,12 +230,13 @@ class ApplicantTest {
                 Map.of(),
                 provider,
                 provider,
-                keys,
-                backlogLimit,
+                Keys.of("storefront", "operator"),
+                100,
                 minute,
                 minute,
                 minute,
-                minute);
-        return Welcome.newBuilder().setNode(3).setSettings(JsonMapper.shared().writeValueAsString(settings));
+                minute,
+                false);
+        return Welcome.newBuilder().setNode(3).setSettings(settings.toJson());
     }
 }

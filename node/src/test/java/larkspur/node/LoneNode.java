@@ -195,7 +195,8 @@ final class LoneNode {
                 RETRY_BUDGET,
                 KEY_WINDOW,
                 Duration.ofSeconds(10),
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(1),
+                false);
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),

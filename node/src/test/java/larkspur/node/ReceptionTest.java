@@ -6,7 +6,6 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,7 +20,6 @@ import larkspur.node.v1.Regions;
 import larkspur.testkit.SimulatedCluster;
 import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
-import larkspur.transport.Exchange;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
@@ -65,7 +63,7 @@ class ReceptionTest {
                 .build();
         byte[] sealed = Seal.ofApplications(SECRET).close(application.toByteArray());
         List<HttpResponse> responses = new ArrayList<>();
-        reception.handle(new Recorded(HttpRequest.post(Reception.PATH, Headers.NONE, sealed), responses));
+        reception.handle(new RecordedExchange(HttpRequest.post(Reception.PATH, Headers.NONE, sealed), responses));
         assertThat(responses).extracting(HttpResponse::status).containsExactly(200);
     }
 
@@ -89,7 +87,6 @@ class ReceptionTest {
                 settings,
                 true,
                 Regions.getDefaultInstance(),
-                List.of(),
                 new ListConfirmation(process.loop(), process.network(), 0, 3, true),
                 new Directory(settings.cluster().founding(), self, cluster.stores(0)),
                 new Pace(),
@@ -114,7 +111,8 @@ class ReceptionTest {
                 minute,
                 minute,
                 minute,
-                minute);
+                minute,
+                false);
         return new NodeSettings(
                 0,
                 NodeSettings.founder(cluster, 0, ""),
@@ -123,25 +121,5 @@ class ReceptionTest {
                 SECRET,
                 Optional.empty(),
                 cluster);
-    }
-
-    private record Recorded(HttpRequest request, List<HttpResponse> responses) implements Exchange {
-        @Override
-        public void respond(HttpResponse response) {
-            responses.add(response);
-        }
-
-        @Override
-        public void stream(int status, Headers headers, Iterator<byte[]> chunks) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void onAbandoned(Runnable task) {}
-
-        @Override
-        public void closeConnection() {
-            throw new UnsupportedOperationException();
-        }
     }
 }

@@ -262,6 +262,10 @@ final class Fleet {
         restartAll();
     }
 
+    long backlogLimit() {
+        return settings.backlogLimit();
+    }
+
     void setBacklogLimit(long limit) {
         settings = settings(plan, limit, settings.keyWindow());
         restartAll();
@@ -329,6 +333,7 @@ final class Fleet {
                 clock,
                 random,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        host.node.settings().govern(api);
         host.server = new Wire.Server(loop, api, process::isAlive);
     }
 
@@ -383,6 +388,7 @@ final class Fleet {
                 plan.retryBudget(),
                 keyWindow,
                 plan.callTimeout(),
-                plan.repairAfter());
+                plan.repairAfter(),
+                false);
     }
 }

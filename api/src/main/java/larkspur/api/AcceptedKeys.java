@@ -1,0 +1,24 @@
+package larkspur.api;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * The keys that a node knows to be the cluster's now.
+ *
+ * @param doubt why the cluster may have other keys too. While there is any, another key waits a little, and gets 503 and not 401
+ */
+public record AcceptedKeys(
+        List<String> storefront, List<String> operator, List<String> token, Supplier<Optional<String>> doubt) {
+
+    public static AcceptedKeys of(Keys keys) {
+        return new AcceptedKeys(keys.storefront(), keys.operator(), keys.token(), Optional::empty);
+    }
+
+    /** Leaves the keys out, so that it can be logged. */
+    @Override
+    public String toString() {
+        return (storefront.size() + operator.size() + token.size()) + " keys";
+    }
+}

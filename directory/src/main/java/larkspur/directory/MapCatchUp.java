@@ -1,0 +1,85 @@
+package larkspur.directory;
+
+import java.time.Duration;
+import java.util.List;
+import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Stamp;
+import larkspur.replication.Stores;
+
+/**
+ * Finds out when a starting node has a map as late as its peers', and so their settings. That needs no directory. A replica passes its
+ * start gate only once the node {@linkplain Vetting#admitsToGates has the map} of every peer in that group, and a node that has caught up
+ * vouches for any other that has its map. So wherever a shard works, the nodes that can reach it catch up.
+ */
+final class MapCatchUp {
+    private static final Duration STEP = Duration.ofMillis(250);
+    /** So a node tries 16 others a second, and a fleet that starts together is not flooded. */
+    private static final int ASKED_AT_ONCE = 4;
+
+    private final Resident self;
+    private final Atlas atlas;
+    private final Courier courier;
+    private final Stores stores;
+    private final Runnable onDone;
+    private boolean done;
+    private int turn;
+
+    MapCatchUp(Resident self, Atlas atlas, Courier courier, Stores stores, Runnable onDone) {
+        this.self = self;
+        this.atlas = atlas;
+        this.courier = courier;
+        this.stores = stores;
+        this.onDone = onDone;
+        this.turn = self.node();
+    }
+
+    void start() {
+        self.loop().execute(this::step);
+    }
+
+    boolean isDone() {
+        return done;
+    }
+
+    /** Takes another node's stamp, after any news that came with it. */
+    void hear(Stamp other) {
+        if (!done
+                && other.getCaughtUp()
+                && atlas.hasCluster()
+                && atlas.history().relationOf(other) == History.Relation.REACHED) {
+            finish();
+        }
+    }
+
+    /** Call it when this node leads a shard, or has the whole map of a directory that it leads. */
+    void finish() {
+        if (!done) {
+            done = true;
+            onDone.run();
+        }
+    }
+
+    private void step() {
+        // The directory's rows may be later than the maps of all its nodes, until its leader has read them.
+        if (stores.status().stream()
+                .anyMatch(replica -> replica.ready() && !replica.id().equals(Directory.GROUP))) {
+            finish();
+        }
+        if (!done) {
+            askOthers();
+            self.loop().schedule(STEP, this::step);
+        }
+    }
+
+    /** A node without a cluster is left to {@link Inquiry}. */
+    private void askOthers() {
+        List<Integer> others = atlas.seats().stream()
+                .map(Seat::getNode)
+                .filter(node -> atlas.hasCluster() && node != self.node() && !atlas.hasRetired(node))
+                .toList();
+        for (int count = 0; count < Math.min(ASKED_AT_ONCE, others.size()); count++) {
+            turn %= others.size();
+            courier.ask(others.get(turn++));
+        }
+    }
+}

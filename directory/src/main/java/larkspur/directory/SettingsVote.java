@@ -1,0 +1,122 @@
+package larkspur.directory;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import larkspur.directory.v1.Declaration;
+import larkspur.directory.v1.Declaration.Option;
+import larkspur.directory.v1.NodeOption;
+import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Setting;
+
+/**
+ * Decides what a starting node's options do to the cluster's settings. A setting takes a value once most of the founders have started with
+ * it, and one of them has had its option edited since the setting last changed. So a rolling restart changes it halfway, one founder's stale
+ * or mistyped option changes nothing, and neither do any number of nodes that come back as they once were.
+ */
+final class SettingsVote {
+    private final Atlas atlas;
+    private final Seat declarer;
+    /** The founders that are neither draining, drained nor gone. */
+    private final List<Seat> founders;
+
+    private SettingsVote(Atlas atlas, Seat declarer) {
+        this.atlas = atlas;
+        this.declarer = declarer;
+        this.founders = inService().filter(this::isFounder).toList();
+    }
+
+    /** @param version of the map that will show the outcome */
+    static Commands.Ruling judge(Atlas atlas, Declaration declaration, long version) {
+        if (declaration.getNode() >= atlas.seats().size()) {
+            return new Commands.Refused("There is no node " + declaration.getNode() + ".");
+        }
+        SettingsVote before = new SettingsVote(atlas, atlas.seats().get(declaration.getNode()));
+        Seat seat = before.seatWith(declaration, version);
+        SettingsVote after = new SettingsVote(atlas, seat);
+        Map<String, Setting> changed = new TreeMap<>();
+        declaration.getOptionsList().stream()
+                .filter(after::prevails)
+                .forEach(option -> changed.put(option.getName(), option.getSetting()));
+        return new Commands.Declared(seat, changed);
+    }
+
+    private Seat seatWith(Declaration declaration, long version) {
+        Seat.Builder seat = declarer.toBuilder().setDeclared(true).clearOptions();
+        for (Option option : declaration.getOptionsList()) {
+            if (option.getOrigin() != Option.Origin.INHERITED) {
+                seat.putOptions(option.getName(), recordOf(option, version));
+            }
+        }
+        return seat.build();
+    }
+
+    private NodeOption recordOf(Option option, long version) {
+        NodeOption recorded = optionOf(declarer, option);
+        return has(declarer, option)
+                ? recorded
+                : recorded.toBuilder()
+                        .setDigest(option.getSetting().getDigest())
+                        .setEdited(isEdit(option) ? version : 0)
+                        .build();
+    }
+
+    /** Founders may be given new options along with new disks. But a new disk may come with old options too, so none decides alone. */
+    private boolean isEdit(Option option) {
+        return option.getOrigin() == Option.Origin.EDITED
+                || (option.getOrigin() == Option.Origin.UNKNOWN && isFounder(declarer) && founders.size() > 1);
+    }
+
+    private boolean prevails(Option option) {
+        Setting current = atlas.settings().getByNameMap().get(option.getName());
+        if (current == null) {
+            return founders.isEmpty() || founders.contains(declarer);
+        }
+        if (option.getOrigin() == Option.Origin.INHERITED
+                || current.getDigest() == option.getSetting().getDigest()) {
+            return false;
+        }
+        List<Seat> voters = votersOn(option);
+        List<Seat> inFavour = voters.stream().filter(seat -> has(seat, option)).toList();
+        return 2 * inFavour.size() > voters.size()
+                && inFavour.stream().anyMatch(seat -> optionOf(seat, option).getEdited() >= current.getVersion());
+    }
+
+    /**
+     * A founder that runs with {@code --join} may lack the option, and then has no vote. Once no founder is left, one that was drained decides
+     * alone, or else the nodes that are given the option.
+     */
+    private List<Seat> votersOn(Option option) {
+        List<Seat> voters = founders.stream()
+                .filter(seat -> seat.containsOptions(option.getName()) || !seat.getDeclared())
+                .toList();
+        if (!voters.isEmpty()) {
+            return voters;
+        }
+        return isFounder(declarer)
+                ? List.of(declarer)
+                : inService()
+                        .filter(seat -> seat.containsOptions(option.getName()))
+                        .toList();
+    }
+
+    private Stream<Seat> inService() {
+        return atlas.seats().stream()
+                .filter(seat -> !atlas.hasRetired(seat.getNode()))
+                .map(seat -> seat.getNode() == declarer.getNode() ? declarer : seat);
+    }
+
+    private boolean isFounder(Seat seat) {
+        return seat.getNode() < atlas.founding().founders().size();
+    }
+
+    private static boolean has(Seat seat, Option option) {
+        return seat.containsOptions(option.getName())
+                && optionOf(seat, option).getDigest() == option.getSetting().getDigest();
+    }
+
+    private static NodeOption optionOf(Seat seat, Option option) {
+        return seat.getOptionsOrDefault(option.getName(), NodeOption.getDefaultInstance());
+    }
+}

@@ -1,0 +1,42 @@
+package larkspur.node;
+
+import java.util.List;
+import java.util.function.Function;
+
+/** An option of {@code larkspur node} whose value belongs to the whole cluster. The directory stores it under its flag, so never rename one. */
+public enum ClusterOption {
+    STOREFRONT_KEY("--storefront-key", true, settings -> keys(settings.keys().storefront())),
+    OPERATOR_KEY("--operator-key", true, settings -> keys(settings.keys().operator())),
+    TOKEN_KEY("--token-key", true, settings -> keys(settings.keys().token())),
+    BACKLOG_LIMIT("--backlog-limit", false, ClusterSettings::backlogLimit),
+    RETRY_BUDGET("--retry-budget", false, ClusterSettings::retryBudget),
+    KEY_WINDOW("--key-window", false, ClusterSettings::keyWindow),
+    CALL_TIMEOUT("--call-timeout", false, ClusterSettings::callTimeout),
+    REPAIR_AFTER("--repair-after", false, ClusterSettings::repairAfter),
+    REQUIRE_FENCING_TOKEN("--require-fencing-token", false, ClusterSettings::requireFencingToken);
+
+    final String flag;
+    final boolean secret;
+
+    @SuppressWarnings("ImmutableEnumChecker") // Each is a pure function.
+    private final Function<ClusterSettings, Object> value;
+
+    ClusterOption(String flag, boolean secret, Function<ClusterSettings, Object> value) {
+        this.flag = flag;
+        this.secret = secret;
+        this.value = value;
+    }
+
+    /** Its value as it is stored. Values that mean the same have one text. */
+    String textIn(ClusterSettings settings) {
+        return value.apply(settings).toString();
+    }
+
+    static List<String> keysIn(String text) {
+        return text.isEmpty() ? List.of() : List.of(text.split(" ", -1));
+    }
+
+    private static String keys(List<String> keys) {
+        return String.join(" ", keys.stream().sorted().toList());
+    }
+}

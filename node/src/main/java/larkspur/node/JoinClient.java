@@ -1,0 +1,83 @@
+package larkspur.node;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Predicate;
+import larkspur.directory.Atlas;
+import larkspur.node.v1.Application;
+import larkspur.node.v1.Welcome;
+import larkspur.transport.Trust;
+
+/** Calls the {@link Reception} of other nodes. That takes the cluster's secret and no key, so a node answers as soon as it listens. */
+public final class JoinClient {
+    private static final Duration CONNECTING = Duration.ofSeconds(2);
+    private static final Duration DECIDING = Duration.ofSeconds(15);
+    /** Enough to find a running member at once, and few enough that a thousand founders can start together. */
+    private static final int MOST_ASKED_AT_ONCE = 8;
+
+    private final String secret;
+    private final Trust trust;
+
+    public JoinClient(String secret, Trust trust) {
+        this.secret = secret;
+        this.trust = trust;
+    }
+
+    /** Empty if no node of this cluster answers there. */
+    public Optional<Atlas> mapOf(URI node) throws InterruptedException {
+        return firstAnswer(List.of(node), enquiry().build(), _ -> true)
+                .map(welcome -> Atlas.of(ClusterSettings.of(welcome).founding(), welcome.getMap()));
+    }
+
+    /** A member gives no seat to an applicant that names a number. */
+    static Application.Builder enquiry() {
+        return Application.newBuilder().setNode(-1);
+    }
+
+    /** The first wanted welcome from a few of these nodes, chosen at random. */
+    Optional<Welcome> firstAnswer(List<URI> asked, Application application, Predicate<Welcome> wanted)
+            throws InterruptedException {
+        List<URI> shuffled = new ArrayList<>(asked);
+        Collections.shuffle(shuffled);
+        List<Callable<Welcome>> questions = shuffled.stream()
+                .limit(MOST_ASKED_AT_ONCE)
+                .<Callable<Welcome>>map(member ->
+                        () -> open(ask(member, application).body(), secret)
+                                .filter(wanted)
+                                .orElseThrow())
+                .toList();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            return questions.isEmpty() ? Optional.empty() : Optional.of(threads.invokeAny(questions));
+        } catch (ExecutionException _) {
+            return Optional.empty();
+        }
+    }
+
+    HttpResponse<byte[]> ask(URI member, Application application) throws IOException, InterruptedException {
+        return trust.blockingClient()
+                .send(
+                        HttpRequest.newBuilder(member.resolve(Reception.PATH))
+                                .timeout(application.hasNode() ? CONNECTING : DECIDING)
+                                .POST(HttpRequest.BodyPublishers.ofByteArray(
+                                        Seal.ofApplications(secret).close(application.toByteArray())))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofByteArray());
+    }
+
+    /** Empty if it is damaged or of another secret. */
+    static Optional<Welcome> open(byte[] sealed, String secret) throws IOException {
+        Optional<byte[]> plain = Seal.ofWelcomes(secret).open(sealed);
+        return plain.isEmpty() ? Optional.empty() : Optional.of(Welcome.parseFrom(plain.get()));
+    }
+}

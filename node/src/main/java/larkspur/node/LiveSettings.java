@@ -1,0 +1,227 @@
+package larkspur.node;
+
+import static larkspur.node.ClusterOption.BACKLOG_LIMIT;
+import static larkspur.node.ClusterOption.CALL_TIMEOUT;
+import static larkspur.node.ClusterOption.KEY_WINDOW;
+import static larkspur.node.ClusterOption.OPERATOR_KEY;
+import static larkspur.node.ClusterOption.REPAIR_AFTER;
+import static larkspur.node.ClusterOption.REQUIRE_FENCING_TOKEN;
+import static larkspur.node.ClusterOption.RETRY_BUDGET;
+import static larkspur.node.ClusterOption.STOREFRONT_KEY;
+import static larkspur.node.ClusterOption.TOKEN_KEY;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import larkspur.api.AcceptedKeys;
+import larkspur.api.HttpApi;
+import larkspur.api.v1.NodeReport;
+import larkspur.directory.Directory;
+import larkspur.directory.v1.Setting;
+import larkspur.directory.v1.Settings;
+import larkspur.platform.Loop;
+import larkspur.replication.Stores;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster's settings and keys as this node goes by them. They are those of its map, so no order waits for the directory. Its own
+ * options count only until the cluster has any. Use it on the loop.
+ */
+public final class LiveSettings {
+    private static final Logger LOG = LoggerFactory.getLogger(LiveSettings.class);
+
+    /** Several times as long as it takes founders that start together to have their new options committed. */
+    private static final Duration VOTE = Duration.ofSeconds(5);
+
+    /** The limits and times. */
+    record Tuning(
+            long backlogLimit, Duration retryBudget, Duration keyWindow, Duration callTimeout, Duration repairAfter) {}
+
+    /** How far the node has come since it started. */
+    private enum Stage {
+        /** Its map may be that of an old disk, so it checks no key. */
+        CATCHING_UP,
+        /** Its own options may be about to change the settings, so it checks only the keys on which both agree. */
+        VOTING,
+        SETTLED
+    }
+
+    private final NodeSettings own;
+    private final Loop loop;
+    private final Directory directory;
+    private final Stores stores;
+    private final SettingCodec codec;
+    private final OwnOptions options;
+    private final List<Runnable> listeners = new ArrayList<>();
+    /** Lacks a key that this node can't know. */
+    private final Map<ClusterOption, String> texts = new EnumMap<>(ClusterOption.class);
+
+    private Tuning tuning;
+    private Stage stage = Stage.CATCHING_UP;
+    private long loggedNumber;
+    private List<String> loggedDiffering = List.of();
+
+    /** Make it before the directory starts. */
+    LiveSettings(NodeSettings own, Loop loop, Directory directory, Stores stores) {
+        this.own = own;
+        this.loop = loop;
+        this.directory = directory;
+        this.stores = stores;
+        this.codec = new SettingCodec(own.clusterSecret());
+        this.options = new OwnOptions(loop, directory, own.id());
+        for (ClusterOption option : ClusterOption.values()) {
+            options.add(
+                    option.flag,
+                    codec.encode(option, option.textIn(own.cluster())),
+                    own.given().contains(option));
+        }
+        tuning = read();
+        directory.onSettings(this::review);
+    }
+
+    /** Keeps the API's keys and rules current from now on. */
+    public void govern(HttpApi api) {
+        follow(() -> {
+            api.replaceKeys(keys());
+            api.requireFencingTokens(Boolean.parseBoolean(text(REQUIRE_FENCING_TOKEN)));
+        });
+    }
+
+    /** Runs the listener now, and whenever the settings may have changed. */
+    void follow(Runnable listener) {
+        listeners.add(listener);
+        listener.run();
+    }
+
+    Tuning tuning() {
+        return tuning;
+    }
+
+    OwnOptions options() {
+        return options;
+    }
+
+    /** Whether it can take orders as far as their keys go. */
+    boolean acceptsStorefronts() {
+        return !accepted(STOREFRONT_KEY).isEmpty();
+    }
+
+    /** Why this node can't tell yet that a key is not the cluster's. */
+    Optional<String> doubt() {
+        if (!directory.atlas().hasCluster()) {
+            return directory.doubt();
+        }
+        if (stage == Stage.CATCHING_UP) {
+            List<Integer> awaited = stores.status().stream()
+                    .flatMap(replica -> replica.waitingFor().stream())
+                    .distinct()
+                    .sorted()
+                    .toList();
+            return Optional.of("Node %d has started, and checks no key until it has its peers' settings.%s"
+                    .formatted(own.id(), awaited.isEmpty() ? "" : " It waits for nodes " + awaited + "."));
+        }
+        if (texts.size() < ClusterOption.values().length) {
+            return Optional.of("The cluster has no keys yet that this node can read, as after an upgrade or a change of"
+                    + " --cluster-secret. Start the founders.");
+        }
+        return stage == Stage.VOTING && !options.proposed().isEmpty()
+                ? Optional.of("Node %d has started with a new %s, which the cluster has yet to take up."
+                        .formatted(own.id(), String.join(", ", options.proposed())))
+                : Optional.empty();
+    }
+
+    void report(NodeReport.Builder report) {
+        report.setSettingsNumber(row().getNumber()).addAllDifferingOptions(options.differing());
+    }
+
+    private void review() {
+        if (stage == Stage.CATCHING_UP && directory.hasCaughtUp()) {
+            stage = Stage.VOTING;
+            loop.schedule(VOTE, () -> {
+                stage = Stage.SETTLED;
+                review();
+            });
+        }
+        tuning = read();
+        listeners.forEach(Runnable::run);
+        if (stage != Stage.CATCHING_UP) {
+            // The directory may be in the middle of a tick.
+            loop.execute(options::declare);
+            log();
+        }
+    }
+
+    private Tuning read() {
+        boolean isFounder = own.id() < own.cluster().nodes().size();
+        for (ClusterOption option : ClusterOption.values()) {
+            Setting setting = row().getByNameMap().get(option.flag);
+            Optional<String> text = setting == null
+                    // The keys that a node has from its last join may have been replaced since.
+                    ? Optional.of(option.textIn(own.cluster())).filter(_ -> !option.secret || isFounder)
+                    : codec.decode(option, setting);
+            texts.compute(option, (_, _) -> text.orElse(null));
+        }
+        return new Tuning(
+                Long.parseLong(text(BACKLOG_LIMIT)),
+                Duration.parse(text(RETRY_BUDGET)),
+                Duration.parse(text(KEY_WINDOW)),
+                Duration.parse(text(CALL_TIMEOUT)),
+                Duration.parse(text(REPAIR_AFTER)));
+    }
+
+    private AcceptedKeys keys() {
+        return new AcceptedKeys(accepted(STOREFRONT_KEY), accepted(OPERATOR_KEY), accepted(TOKEN_KEY), this::doubt);
+    }
+
+    private List<String> accepted(ClusterOption option) {
+        List<String> clusters = ClusterOption.keysIn(text(option));
+        return switch (stage) {
+            case CATCHING_UP -> List.of();
+            case VOTING ->
+                options.proposed().contains(option.flag)
+                        ? clusters.stream()
+                                .filter(ClusterOption.keysIn(option.textIn(own.cluster()))::contains)
+                                .toList()
+                        : clusters;
+            case SETTLED -> clusters;
+        };
+    }
+
+    private void log() {
+        if (row().getNumber() != loggedNumber) {
+            loggedNumber = row().getNumber();
+            LOG.info(
+                    "Going by the cluster's settings number {}: backlog limit {}, retry budget {}, key window {}, call"
+                            + " timeout {}, repair after {}",
+                    loggedNumber,
+                    tuning.backlogLimit,
+                    tuning.retryBudget,
+                    tuning.keyWindow,
+                    tuning.callTimeout,
+                    tuning.repairAfter);
+        }
+        List<String> differing = new ArrayList<>(options.differing());
+        if (stage == Stage.VOTING) {
+            differing.removeAll(options.proposed());
+        }
+        if (!differing.isEmpty() && !differing.equals(loggedDiffering)) {
+            LOG.warn(
+                    "This node was started with another {} than the cluster has. To change the cluster's, edit the option on"
+                            + " most founders and restart them. Otherwise correct it here",
+                    String.join(", ", differing));
+        }
+        loggedDiffering = differing;
+    }
+
+    private String text(ClusterOption option) {
+        return texts.getOrDefault(option, "");
+    }
+
+    private Settings row() {
+        return directory.atlas().settings();
+    }
+}

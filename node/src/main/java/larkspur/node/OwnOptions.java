@@ -1,0 +1,121 @@
+package larkspur.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import larkspur.directory.Atlas;
+import larkspur.directory.Directory;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Declaration;
+import larkspur.directory.v1.Declaration.Option;
+import larkspur.directory.v1.Declaration.Option.Origin;
+import larkspur.directory.v1.NodeOption;
+import larkspur.directory.v1.Seat;
+import larkspur.directory.v1.Setting;
+import larkspur.platform.Loop;
+
+/** What this node was started with. It tells the directory, which may change the cluster's settings by that, and compares the two. */
+final class OwnOptions {
+    private static final Duration PAUSE = Duration.ofSeconds(1);
+
+    private final Loop loop;
+    private final Directory directory;
+    private final int node;
+    /** The node's seat in the map that its folder had. A later map would take a return to old options for an edit. */
+    private final Seat lastStart;
+
+    private final SortedMap<String, Option> options = new TreeMap<>();
+    private boolean declared;
+
+    /** Make it before the directory starts. */
+    OwnOptions(Loop loop, Directory directory, int node) {
+        this.loop = loop;
+        this.directory = directory;
+        this.node = node;
+        this.lastStart = seat();
+    }
+
+    /** @param given false for a value that the node has only from the member that it joined */
+    void add(String name, Setting setting, boolean given) {
+        options.put(
+                name,
+                Option.newBuilder()
+                        .setName(name)
+                        .setSetting(setting)
+                        .setOrigin(given ? originOf(name, setting) : Origin.INHERITED)
+                        .build());
+    }
+
+    /** Tells the directory once, unless the map shows that it has nothing to learn. */
+    void declare() {
+        if (!declared
+                && (!isRecorded()
+                        || !differing().isEmpty()
+                        || !settings().keySet().containsAll(options.keySet()))) {
+            declared = true;
+            submit();
+        }
+    }
+
+    /** The flags that this node was given with other values than the cluster's. */
+    List<String> differing() {
+        return options.values().stream()
+                .filter(option -> option.getOrigin() != Origin.INHERITED
+                        && settings()
+                                        .getOrDefault(option.getName(), option.getSetting())
+                                        .getDigest()
+                                != option.getSetting().getDigest())
+                .map(Option::getName)
+                .toList();
+    }
+
+    /** Those of them that may be new, and so about to become the cluster's. */
+    List<String> proposed() {
+        return differing().stream()
+                .filter(name ->
+                        options.getOrDefault(name, Option.getDefaultInstance()).getOrigin() != Origin.KEPT)
+                .toList();
+    }
+
+    private Origin originOf(String name, Setting setting) {
+        if (!lastStart.getDeclared()) {
+            return Origin.UNKNOWN;
+        }
+        return has(lastStart, name, setting) ? Origin.KEPT : Origin.EDITED;
+    }
+
+    private boolean isRecorded() {
+        List<Option> given = options.values().stream()
+                .filter(option -> option.getOrigin() != Origin.INHERITED)
+                .toList();
+        Seat seat = seat();
+        return seat.getDeclared()
+                && seat.getOptionsCount() == given.size()
+                && given.stream().allMatch(option -> has(seat, option.getName(), option.getSetting()));
+    }
+
+    private static boolean has(Seat seat, String name, Setting setting) {
+        NodeOption recorded = seat.getOptionsMap().get(name);
+        return recorded != null && recorded.getDigest() == setting.getDigest();
+    }
+
+    private void submit() {
+        Declaration.Builder declaration = Declaration.newBuilder().setNode(node).addAllOptions(options.values());
+        directory.submit(Command.newBuilder().setDeclare(declaration), outcome -> {
+            if (!(outcome instanceof Directory.Done)) {
+                loop.schedule(PAUSE, this::submit);
+            }
+        });
+    }
+
+    private Map<String, Setting> settings() {
+        return directory.atlas().settings().getByNameMap();
+    }
+
+    private Seat seat() {
+        Atlas atlas = directory.atlas();
+        return node < atlas.seats().size() ? atlas.seats().get(node) : Seat.getDefaultInstance();
+    }
+}

@@ -1,0 +1,215 @@
+package larkspur.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import larkspur.api.HttpApi;
+import larkspur.api.Keys;
+import larkspur.directory.Atlas;
+import larkspur.directory.Directory;
+import larkspur.directory.MapFile;
+import larkspur.directory.v1.Command;
+import larkspur.directory.v1.Profile;
+import larkspur.feed.Feed;
+import larkspur.replication.Stores;
+import larkspur.saga.transactions.Surroundings;
+import larkspur.testkit.SimulatedCluster;
+import larkspur.testkit.SimulatedDisk;
+import larkspur.testkit.SimulatedProcess;
+import larkspur.testkit.Simulation;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpClient;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+
+/** Simulated nodes with their APIs, each started with storefront keys of its own. Every start sets the node's clock further back. */
+final class KeyedCluster {
+    static final String FIRST_KEY = "first-storefront-key";
+    static final String OPERATOR_KEY = "the-operator-key";
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final Duration STEP = Duration.ofMillis(10);
+
+    final Simulation simulation = new Simulation(1);
+    String secret = "secret";
+
+    private final SimulatedCluster cluster = new SimulatedCluster(simulation, this::boot);
+    private final int founders;
+    private final Map<Integer, List<String>> options = new HashMap<>();
+    private final Map<Integer, Node> nodes = new HashMap<>();
+    private final Map<Integer, HttpApi> apis = new HashMap<>();
+    private Instant clock = Instant.parse("2030-01-01T00:00:00Z");
+
+    KeyedCluster(int founders) {
+        this.founders = founders;
+        MapFile.found(cluster.disk(0), "shop");
+        IntStream.range(0, founders).forEach(node -> start(node, FIRST_KEY));
+        run(20);
+    }
+
+    /** Stops the node first if it runs. With no key it is given none of the cluster's options, as a node that joins needn't be. */
+    void start(int node, String... keys) {
+        if (nodes.containsKey(node)) {
+            stop(node);
+        }
+        options.put(node, List.of(keys));
+        cluster.start(node);
+    }
+
+    /** Restarts these nodes one at a time. */
+    void roll(List<Integer> numbers, String... keys) {
+        for (int node : numbers) {
+            start(node, keys);
+            run(15);
+        }
+    }
+
+    void stop(int node) {
+        cluster.kill(node);
+    }
+
+    SimulatedDisk disk(int node) {
+        return cluster.disk(node);
+    }
+
+    void join(int node, String... keys) {
+        submit(Command.newBuilder().setJoin(profile(node)));
+        MapFile.saveWelcome(cluster.disk(node), atlas(0).since(0));
+        start(node, keys);
+        run(20);
+    }
+
+    void drain(int node) {
+        submit(Command.newBuilder().setDrain(node));
+        simulation.runUntil(() -> atlas(0).hasLeft(node), PATIENCE);
+        run(5);
+    }
+
+    Atlas atlas(int node) {
+        return nodes.get(node).directory().atlas();
+    }
+
+    void run(int seconds) {
+        simulation.runFor(Duration.ofSeconds(seconds));
+    }
+
+    HttpResponse get(int node, String path, String key) {
+        return await(send(node, path, key));
+    }
+
+    List<Integer> statuses(List<Integer> numbers, String key) {
+        return numbers.stream().map(node -> get(node, "/v1/topology", key).status()).toList();
+    }
+
+    /** Every status that these nodes give to a key that is sent all through the next seconds, by key. */
+    Map<String, List<Integer>> watch(int seconds, List<Integer> numbers, String... keys) {
+        Map<String, List<RecordedExchange>> sent = new HashMap<>();
+        for (long step = Duration.ofSeconds(seconds).dividedBy(STEP); step > 0; step--) {
+            for (String key : keys) {
+                numbers.forEach(node -> sent.computeIfAbsent(key, _ -> new ArrayList<>()).add(send(node, "/v1/topology", key)));
+            }
+            simulation.runFor(STEP);
+        }
+        Map<String, List<Integer>> statuses = new HashMap<>();
+        sent.forEach((key, exchanges) -> statuses.put(key, exchanges.stream().map(exchange -> await(exchange).status()).toList()));
+        return statuses;
+    }
+
+    private RecordedExchange send(int node, String path, String key) {
+        var exchange = new RecordedExchange(HttpRequest.get(path, Headers.of("authorization", "Bearer " + key)));
+        cluster.process(node).loop().execute(() -> apis.get(node).handle(exchange));
+        return exchange;
+    }
+
+    private HttpResponse await(RecordedExchange exchange) {
+        simulation.runUntil(() -> !exchange.responses().isEmpty(), PATIENCE);
+        return exchange.responses().getFirst();
+    }
+
+    private void submit(Command.Builder command) {
+        List<Directory.Outcome> outcomes = new ArrayList<>();
+        nodes.get(0).directory().submit(command, outcomes::add);
+        simulation.runUntil(() -> !outcomes.isEmpty(), PATIENCE);
+        assertThat(outcomes).containsExactly(new Directory.Done());
+    }
+
+    private void boot(SimulatedProcess process, Stores stores) {
+        int number = process.node();
+        List<String> keys = options.get(number);
+        Set<ClusterOption> given = keys.isEmpty() ? Set.of() : EnumSet.allOf(ClusterOption.class);
+        ClusterSettings settings = settings(keys.isEmpty() ? List.of(FIRST_KEY) : keys);
+        clock = clock.minus(Duration.ofDays(1));
+        InstantSource wallClock = InstantSource.fixed(clock);
+        HttpClient silent = (_, _, _) -> {};
+        Node node = Node.start(
+                new NodeSettings(
+                        number,
+                        profile(number),
+                        Path.of("unused"),
+                        "unused",
+                        secret,
+                        Optional.empty(),
+                        settings,
+                        given),
+                new Surroundings(
+                        number, process.loop(), process.ticker(), process.network(), wallClock, simulation.newRandom()),
+                stores,
+                cluster.disk(number),
+                List.of(silent),
+                List.of(silent),
+                new Strain(() -> false, 0, () -> false, () -> false),
+                Optional.empty(),
+                Feed.Setup.NONE);
+        HttpApi api = new HttpApi(
+                process.loop(),
+                node.cluster(),
+                settings.keys(),
+                wallClock,
+                simulation.newRandom(),
+                new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        node.settings().govern(api);
+        nodes.put(number, node);
+        apis.put(number, api);
+    }
+
+    private ClusterSettings settings(List<String> storefrontKeys) {
+        List<Profile> profiles =
+                IntStream.range(0, founders).mapToObj(KeyedCluster::profile).toList();
+        List<URI> provider = List.of(URI.create("http://provider.invalid"));
+        Duration hour = Duration.ofHours(1);
+        return new ClusterSettings(
+                profiles.stream().map(profile -> URI.create(profile.getUrl())).toList(),
+                profiles.stream().map(Profile::getPeer).toList(),
+                6,
+                Map.of(),
+                provider,
+                provider,
+                new Keys(storefrontKeys, List.of(OPERATOR_KEY), List.of()),
+                600,
+                hour,
+                hour,
+                hour,
+                hour,
+                false);
+    }
+
+    private static Profile profile(int node) {
+        return Profile.newBuilder()
+                .setUrl("http://node" + node + ".invalid:8080")
+                .setPeer("node" + node + ".invalid:8180")
+                .build();
+    }
+}

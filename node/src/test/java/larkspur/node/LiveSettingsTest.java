@@ -1,0 +1,237 @@
+package larkspur.node;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static larkspur.node.KeyedCluster.OPERATOR_KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import larkspur.testkit.SimulatedDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Which keys the nodes accept as they come and go with new and old options and disks. The other settings travel in the same way. */
+class LiveSettingsTest {
+    private static final String OLD = KeyedCluster.FIRST_KEY;
+    private static final String NEW = "second-storefront-key";
+    private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+    private static final List<Integer> JOINED = List.of(3, 4, 5);
+
+    @Test
+    void twoRollingRestartsOfTheFoundersReplaceAKeyOnEveryNodeAndRefuseNoValidOne() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        List<Integer> all = List.of(0, 1, 2, 3);
+        for (int founder : FOUNDERS) {
+            cluster.start(founder, OLD, NEW);
+            assertThat(cluster.watch(8, all, OLD).get(OLD)).containsOnly(200);
+        }
+        for (int founder : FOUNDERS) {
+            cluster.start(founder, NEW);
+            assertThat(cluster.watch(8, all, NEW).get(NEW)).containsOnly(200);
+        }
+
+        assertOnlyKey(cluster, all, NEW, OLD);
+        assertThat(differingOptions(cluster, 0)).isEmpty();
+    }
+
+    @Test
+    void foundersThatAllStartWithANewKeyNeverAcceptTheOldOneNorRefuseTheNew() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        FOUNDERS.forEach(founder -> cluster.start(founder, NEW));
+
+        Map<String, List<Integer>> seen = cluster.watch(15, FOUNDERS, OLD, NEW);
+
+        assertThat(seen.get(OLD)).containsOnly(503, 401);
+        assertThat(seen.get(NEW)).containsOnly(503, 200);
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneFoundersStaleKeyChangesNothingAndIsReported(boolean onAnEmptyDisk) {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.roll(FOUNDERS, NEW);
+        cluster.stop(1);
+        if (onAnEmptyDisk) {
+            cluster.disk(1).wipe();
+        }
+        cluster.start(1, OLD);
+
+        assertThat(cluster.watch(15, FOUNDERS, OLD).get(OLD)).doesNotContain(200);
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+        assertThat(differingOptions(cluster, 1)).containsExactly("--storefront-key");
+        assertThat(differingOptions(cluster, 0)).isEmpty();
+        assertThat(cluster.get(1, "/readyz", "").status()).isEqualTo(200);
+    }
+
+    @Test
+    void mostFoundersComingBackWithOldDisksAndOldOptionsChangeNothing() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        List<SimulatedDisk> images =
+                List.of(cluster.disk(0).backUp(), cluster.disk(1).backUp());
+        cluster.roll(FOUNDERS, NEW);
+        for (int founder : List.of(0, 1)) {
+            cluster.stop(founder);
+            cluster.disk(founder).restore(images.get(founder));
+            cluster.start(founder, OLD);
+            assertThat(cluster.watch(15, FOUNDERS, OLD).get(OLD)).doesNotContain(200);
+        }
+        cluster.roll(List.of(0, 1), OLD);
+
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+    }
+
+    @Test
+    void foundersThatGetNewDisksAlongWithTheNewKeyChangeIt() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        for (int founder : FOUNDERS) {
+            cluster.stop(founder);
+            cluster.disk(founder).wipe();
+            cluster.roll(List.of(founder), NEW);
+        }
+
+        assertOnlyKey(cluster, FOUNDERS, NEW, OLD);
+    }
+
+    @Test
+    void aKeyThatTheFoundersPutBackIsTakenThoughAnOldDiskSawItReplaced() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        cluster.roll(FOUNDERS, NEW);
+        SimulatedDisk sawItReplaced = cluster.disk(3).backUp();
+        cluster.roll(FOUNDERS, OLD);
+        cluster.stop(3);
+        cluster.disk(3).restore(sawItReplaced);
+        cluster.roll(List.of(3));
+
+        assertOnlyKey(cluster, List.of(0, 1, 2, 3), OLD, NEW);
+    }
+
+    @Test
+    void anOldDiskThatStartsFirstChecksNoKeyAndThenTakesItsPeers() {
+        KeyedCluster cluster = withoutFounders();
+        SimulatedDisk old = cluster.disk(3).backUp();
+        cluster.roll(List.of(0), NEW);
+        FOUNDERS.forEach(cluster::stop);
+        JOINED.forEach(cluster::stop);
+        cluster.disk(3).restore(old);
+
+        cluster.start(3);
+        cluster.run(60);
+        assertThat(cluster.statuses(List.of(3), OLD)).containsExactly(503);
+        assertThat(cluster.get(3, "/v1/cluster", OPERATOR_KEY).text()).contains("checks no key", "nodes [4, 5]");
+        assertThat(cluster.get(3, "/healthz", "").status()).isEqualTo(503);
+
+        cluster.start(4);
+        cluster.start(5);
+        assertThat(cluster.watch(15, JOINED, OLD).get(OLD)).doesNotContain(200);
+        assertOnlyKey(cluster, JOINED, NEW, OLD);
+    }
+
+    /** Nodes 0 to 2 hold the directory, and nodes 3 to 5 three shards. */
+    @Test
+    void nodesThatStartWhileTheDirectoryIsDownGetTheirKeysFromEachOther() {
+        KeyedCluster cluster = new KeyedCluster(6);
+        SimulatedDisk old = cluster.disk(3).backUp();
+        List<Integer> all = List.of(0, 1, 2, 3, 4, 5);
+        cluster.roll(all, NEW);
+        all.forEach(cluster::stop);
+        cluster.disk(3).restore(old);
+        cluster.start(3, OLD);
+        cluster.start(4, NEW);
+        cluster.start(5, NEW);
+        cluster.start(0, NEW);
+
+        List<Integer> running = List.of(0, 3, 4, 5);
+        assertThat(cluster.watch(15, running, OLD).get(OLD)).doesNotContain(200);
+        assertOnlyKey(cluster, running, NEW, OLD);
+    }
+
+    @Test
+    void nodesThatJoinedDoNotOutvoteTheFoundersWithTheirCopiesOfOldOptions() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        List.of(3, 4, 5, 6).forEach(node -> cluster.join(node, OLD));
+        cluster.roll(FOUNDERS, NEW);
+        cluster.roll(List.of(3, 4, 5, 6), OLD, "another-key");
+
+        assertOnlyKey(cluster, List.of(0, 3, 6), NEW, OLD);
+        assertThat(differingOptions(cluster, 6)).containsExactly("--storefront-key");
+    }
+
+    @Test
+    void withTheFoundersDrainedAndTheirDisksLostTheNodesThatJoinedChangeAKey() {
+        KeyedCluster cluster = withoutFounders();
+        for (int founder : FOUNDERS) {
+            cluster.stop(founder);
+            cluster.disk(founder).wipe();
+        }
+        cluster.roll(JOINED, NEW);
+        assertOnlyKey(cluster, JOINED, NEW, OLD);
+
+        cluster.roll(List.of(4), OLD);
+        assertOnlyKey(cluster, JOINED, NEW, OLD);
+    }
+
+    @Test
+    void aDrainedFounderThatComesBackWithItsOldKeyChangesNothing() {
+        KeyedCluster cluster = withoutFounders();
+        cluster.stop(1);
+        cluster.stop(2);
+        cluster.roll(List.of(0), NEW);
+        cluster.disk(2).wipe();
+        cluster.roll(List.of(1, 2), OLD);
+
+        assertOnlyKey(cluster, List.of(0, 1, 2, 3), NEW, OLD);
+    }
+
+    @Test
+    void theKeysOutlastANewClusterSecret() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.join(3);
+        cluster.secret = "another-secret";
+        FOUNDERS.forEach(founder -> cluster.start(founder, OLD));
+        cluster.start(3);
+
+        List<Integer> all = List.of(0, 1, 2, 3);
+        assertThat(cluster.watch(15, all, OLD).get(OLD)).containsOnly(503, 200);
+        assertOnlyKey(cluster, all, OLD, NEW);
+    }
+
+    @Test
+    void neitherTheMapNorAnAnswerShowsAKey() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        cluster.roll(List.of(0), NEW);
+
+        assertThat(cluster.atlas(0).since(0).toByteString().toString(ISO_8859_1))
+                .contains("--storefront-key")
+                .doesNotContain(OLD, NEW, OPERATOR_KEY);
+        for (String path : List.of("/v1/cluster", "/v1/topology", "/v1/nodes", "/readyz", "/metrics")) {
+            assertThat(cluster.get(0, path, OPERATOR_KEY).text()).doesNotContain(OLD, NEW, OPERATOR_KEY);
+        }
+    }
+
+    /** The founders still run, and hold nothing. */
+    private static KeyedCluster withoutFounders() {
+        KeyedCluster cluster = new KeyedCluster(3);
+        JOINED.forEach(cluster::join);
+        FOUNDERS.forEach(cluster::drain);
+        return cluster;
+    }
+
+    private static void assertOnlyKey(KeyedCluster cluster, List<Integer> nodes, String accepted, String refused) {
+        assertThat(cluster.statuses(nodes, accepted)).as(accepted).containsOnly(200);
+        assertThat(cluster.statuses(nodes, refused)).as(refused).containsOnly(401);
+    }
+
+    private static List<String> differingOptions(KeyedCluster cluster, int node) {
+        return JsonMapper.shared()
+                .readTree(cluster.get(0, "/v1/cluster", OPERATOR_KEY).text())
+                .at("/nodes/" + node + "/differing_options")
+                .valueStream()
+                .map(flag -> flag.asString())
+                .toList();
+    }
+}

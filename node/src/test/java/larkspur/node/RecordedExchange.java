@@ -1,0 +1,34 @@
+package larkspur.node;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import larkspur.transport.Exchange;
+import larkspur.transport.Headers;
+import larkspur.transport.HttpRequest;
+import larkspur.transport.HttpResponse;
+
+/** A request for a handler, and the responses that it has got. */
+record RecordedExchange(HttpRequest request, List<HttpResponse> responses) implements Exchange {
+    RecordedExchange(HttpRequest request) {
+        this(request, new ArrayList<>());
+    }
+
+    @Override
+    public void respond(HttpResponse response) {
+        responses.add(response);
+    }
+
+    @Override
+    public void stream(int status, Headers headers, Iterator<byte[]> chunks) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void onAbandoned(Runnable task) {}
+
+    @Override
+    public void closeConnection() {
+        throw new UnsupportedOperationException();
+    }
+}
