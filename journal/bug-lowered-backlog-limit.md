@@ -12,11 +12,25 @@
 
 **Cost.** A cluster whose backlog is already past the lowered limit can take up to a twentieth of that limit more.
 
-## Still open: the backlog can pass a lowered limit
+## That fix let the backlog pass a lowered limit
 
-A model tester saw that one just under it can too. With 2,397 orders waiting, nearly all in one shard, and the limit lowered to 2,400, the backlog rose to 2,530.
-`BacklogLimitTest.aBacklogThatIsJustUnderALoweredLimitDoesNotPassIt` is expected to fail.
+A model tester saw that a backlog just under the limit can pass it too. With 2,397 orders waiting, nearly all in one shard, and the limit lowered to 2,400, the backlog rose to 2,530.
 
-A shard with no orders can't tell from its own rows whether the others are empty or hold the whole new limit. Refusing is the bug above, and accepting is this one. To know, it would have to hear from every shard
-after each start before it took an order, so that one shard that is down would close the shop. And during a rolling restart the leaders have different limits. No order is lost or answered wrongly, so I left it.
-[Waiting for a loan](bug-burst-outruns-the-loans.md) doesn't help here: the empty shard has room of its own, and so never waits.
+A shard with no orders can't tell from its own rows whether the others are empty or hold the whole new limit. Refusing is the bug above, and accepting is this one. It was left open at first, since a shard that had to hear
+from every other before it took an order would let one that is down close the shop.
+
+**Fix.** Nobody has to know, if allowance is only ever given up by the shard that has it. Each shard stores its share in force. When the limit is lowered, that falls only as far as the shard's orders and its kept twentieth allow.
+It borrows the rest, and hands back each loan as it arrives. The limit that is shown is the sum of those shares, so it is true at every moment, and a shard that is down only keeps it higher.
+
+| Option | Result for the case above |
+|---|---|
+| Hand back only what ordinary loans bring | 23 idle shards keep 5 orders each, so the limit in force stays near 2,515 until the outage ends (worked out, not run) |
+| Let the lenders give up their twentieth too | A shard has only 5 lenders, so 18 still keep theirs (worked out, not run) |
+| **A shard that owes asks every other, and may take the twentieth of one that has nothing else** | The backlog stops at 2,400 |
+
+Taking the twentieth at the first question would empty some shards while others still had plenty, so it goes only in a second round.
+
+**Tests.** `BacklogLimitTest.aBacklogThatIsJustUnderALoweredLimitDoesNotPassIt` and `aLimitThatIsLoweredUnderTheBacklogTakesNoOrderAndShowsWhatIsStillInForce`. The simulation's judge had held every refusal against the limit that a run began with,
+and so flagged the first right one. It now goes by the limit that is set.
+
+**Cost.** One more field in a row that every order writes. While a shard owes, it asks one other several times a second. Orders that come in the seconds before the allowance is back can still pass the new limit, but not the one that is shown.

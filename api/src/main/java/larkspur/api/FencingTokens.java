@@ -92,7 +92,9 @@ final class FencingTokens {
         private int doubts;
 
         Placing(Call call, int shard, PlaceOrder.Builder order, Consumer<Cluster.Outcome> then) {
-            this.arrivedNanos = loop.nanoTime() - call.heldNanos() - cluster.recentPause().plus(Pauses.UNNOTICED).toNanos();
+            this.arrivedNanos = loop.nanoTime()
+                    - call.heldNanos()
+                    - cluster.recentPause().plus(Pauses.UNNOTICED).toNanos();
             this.sentAfterNanos = call.sentAfterNanos().orElse(arrivedNanos - LONGEST_TRANSIT.toNanos());
             this.call = call;
             this.shard = shard;

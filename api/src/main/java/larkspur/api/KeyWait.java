@@ -30,7 +30,9 @@ final class KeyWait {
         Duration left = PATIENCE.minusNanos(call.heldNanos());
         int bytes = call.weightBytes();
         // After a pause the request's age is unknown, and the pause would be forgotten by the time that it went on.
-        if (!left.isPositive() || !cluster.recentPause().isZero() || !cluster.budget().tryHold(HOLDER, bytes)) {
+        if (!left.isPositive()
+                || !cluster.recentPause().isZero()
+                || !cluster.budget().tryHold(HOLDER, bytes)) {
             call.fail(refusal);
             return;
         }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches backlog allowance for the shards that this node leads and that run short. A shard asks those that lie 1, 2, 4, 8 …
- * after it, in turn. They run short in their turn, so allowance flows from any shard to any other in a few steps.
+ * after it, in turn. They run short in their turn, so allowance flows from any shard to any other in a few steps. One that
+ * owes a part of a lowered limit asks every shard, since it needs what those would keep from each other.
  */
 final class Borrower {
     private final Loop loop;
@@ -44,29 +45,41 @@ final class Borrower {
     /** One shard's. It has one question at most with each lender, so one that is down holds up no other. */
     private final class Rounds {
         private final BitSet asked = new BitSet();
-        private int last;
+        private int turn;
+        private int lastDistance;
 
         void askNext(Shortage shortage) {
-            for (int tries = 0; tries < lendersOfEach; tries++) {
-                last = (last + 1) % lendersOfEach;
-                if (!asked.get(last)) {
-                    borrow(shortage, last);
+            boolean owes = shortage.getOwed() > 0;
+            for (int tries = owes ? shards - 1 : lendersOfEach; tries > 0; tries--) {
+                int lender = (shortage.getShard() + (owes ? nextOfAll() : nextPowerOfTwo())) % shards;
+                if (!asked.get(lender)) {
+                    borrow(shortage, lender);
                     return;
                 }
             }
         }
 
-        private void borrow(Shortage shortage, int turn) {
+        private int nextPowerOfTwo() {
+            turn = (turn + 1) % lendersOfEach;
+            return 1 << turn;
+        }
+
+        private int nextOfAll() {
+            lastDistance = lastDistance % (shards - 1) + 1;
+            return lastDistance;
+        }
+
+        private void borrow(Shortage shortage, int lender) {
             int shard = shortage.getShard();
-            int lender = (shard + (1 << turn)) % shards;
             long borrowed = shortage.getBorrowedOrDefault(lender, 0);
             Borrow.Builder borrow = Borrow.newBuilder()
                     .setBorrower(shard)
                     .setSpare(shortage.getSpare())
+                    .setOwed(shortage.getOwed())
                     .setBorrowed(borrowed);
-            ask(turn, lender, Request.newBuilder().setBorrow(borrow), lent -> {
+            ask(lender, lender, Request.newBuilder().setBorrow(borrow), lent -> {
                 if (lent.getLoan().getTotal() > borrowed) {
-                    ask(turn, shard, Request.newBuilder().setTakeLoan(lent.getLoan()), taken -> {
+                    ask(lender, shard, Request.newBuilder().setTakeLoan(lent.getLoan()), taken -> {
                         if (taken.hasShortage()) {
                             askNext(taken.getShortage());
                         }
@@ -76,18 +89,18 @@ final class Borrower {
         }
 
         /** A loan that is lost on the way is found when this lender is next asked. */
-        private void ask(int turn, int shard, Request.Builder request, Consumer<Reply> then) {
-            asked.set(turn);
+        private void ask(int lender, int shard, Request.Builder request, Consumer<Reply> then) {
+            asked.set(lender);
             Objects.requireNonNull(intake)
                     .ask(
                             shard,
                             request.build(),
                             Duration.ZERO,
                             reply -> {
-                                asked.clear(turn);
+                                asked.clear(lender);
                                 then.accept(reply);
                             },
-                            _ -> asked.clear(turn));
+                            _ -> asked.clear(lender));
         }
     }
 }

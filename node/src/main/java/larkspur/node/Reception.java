@@ -1,6 +1,7 @@
 package larkspur.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
@@ -119,7 +120,7 @@ record Reception(
     }
 
     private HttpResponse welcome(int node) {
-        Welcome.Builder welcome = Welcome.newBuilder(handedOn.get())
+        Welcome.Builder welcome = Welcome.newBuilder(requireNonNull(handedOn.get()))
                 .setNode(node)
                 .setFirstHand(firstHand)
                 .setCalls(list.isConfirmed())

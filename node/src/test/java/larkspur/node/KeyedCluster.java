@@ -111,7 +111,9 @@ final class KeyedCluster {
     }
 
     List<Integer> statuses(List<Integer> numbers, String key) {
-        return numbers.stream().map(node -> get(node, "/v1/topology", key).status()).toList();
+        return numbers.stream()
+                .map(node -> get(node, "/v1/topology", key).status())
+                .toList();
     }
 
     /** Every status that these nodes give to a key that is sent all through the next seconds, by key. */
@@ -119,12 +121,15 @@ final class KeyedCluster {
         Map<String, List<RecordedExchange>> sent = new HashMap<>();
         for (long step = Duration.ofSeconds(seconds).dividedBy(STEP); step > 0; step--) {
             for (String key : keys) {
-                numbers.forEach(node -> sent.computeIfAbsent(key, _ -> new ArrayList<>()).add(send(node, "/v1/topology", key)));
+                numbers.forEach(node ->
+                        sent.computeIfAbsent(key, _ -> new ArrayList<>()).add(send(node, "/v1/topology", key)));
             }
             simulation.runFor(STEP);
         }
         Map<String, List<Integer>> statuses = new HashMap<>();
-        sent.forEach((key, exchanges) -> statuses.put(key, exchanges.stream().map(exchange -> await(exchange).status()).toList()));
+        sent.forEach((key, exchanges) -> statuses.put(
+                key,
+                exchanges.stream().map(exchange -> await(exchange).status()).toList()));
         return statuses;
     }
 

@@ -184,7 +184,7 @@ final class Closing {
                         world.clients.acceptedReplays().stream(), world.backups.jobsInCopies().stream())
                 .toList();
         BiPredicate<OrderEvidence, String> excuses = excuses(world.backups, replays);
-        long share = world.plan.backlogLimit() / world.plan.shards();
+        long share = world.fleet.backlogLimit() / world.plan.shards();
         for (Backups.Cut cut : world.backups.cuts()) {
             failures.addAll(cut.of(world.clients.history(), world.providers.calls())
                     .judgeUnfinished(terms(share), excuses(cut.earlier(), replays), world.story));

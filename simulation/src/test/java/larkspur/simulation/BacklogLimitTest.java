@@ -17,7 +17,6 @@ import larkspur.testkit.SimulatedNetwork.Conditions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both bounds of the limit, on 24 shards with payment down. {@link Closing} holds every run to the upper one. */
 class BacklogLimitTest {
@@ -168,7 +167,6 @@ class BacklogLimitTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each shard keeps a part of its new share", withExceptions = AssertionError.class)
     void aBacklogThatIsJustUnderALoweredLimitDoesNotPassIt() {
         run(3, 100 * LIMIT, world -> {
             sell(world, SECONDS_TO_FILL - 1, 1);
@@ -179,6 +177,29 @@ class BacklogLimitTest {
             sell(world, 4, 0);
 
             assertThat(moving(world)).isLessThanOrEqualTo(LIMIT);
+        });
+    }
+
+    @Test
+    void aLimitThatIsLoweredUnderTheBacklogTakesNoOrderAndShowsWhatIsStillInForce() {
+        run(3, 100 * LIMIT, world -> {
+            sell(world, SECONDS_TO_FILL + 5, 0.5);
+            world.simulation.runFor(Duration.ofSeconds(5));
+            long backlog = moving(world);
+            world.fleet.setBacklogLimit(LIMIT);
+            world.simulation.runFor(Duration.ofSeconds(20));
+            sell(world, 4, 0);
+
+            assertThat(moving(world)).isEqualTo(backlog).isGreaterThan(LIMIT);
+            assertThat(Closing.backlog(world).get("limit").asLong()).isEqualTo(backlog);
+            assertThat(Closing.backlog(world).get("configured_limit").asLong()).isEqualTo(LIMIT);
+
+            world.providers.put(PAYMENT, "faults", "[]");
+            world.simulation.runFor(Duration.ofMinutes(3));
+            assertThat(Closing.backlog(world).get("limit").asLong()).isEqualTo(LIMIT);
+            world.providers.put(PAYMENT, "faults", "[{'fault':'refuse'}]");
+            assertThat(beforeTheFirstRefusal(sell(world, SECONDS_TO_FILL + 2, 0.3)))
+                    .isBetween(LIMIT * 9L / 10, (long) LIMIT);
         });
     }
 

@@ -170,6 +170,7 @@ public final class Intake implements Answerer<Request, Reply> {
         });
         store.attempt(tx -> {
             storefront.turnFeed(tx);
+            backlogs.handBack(tx);
             loans.shortage(tx).ifPresent(onShortage);
             return true;
         });
@@ -215,7 +216,7 @@ public final class Intake implements Answerer<Request, Reply> {
             case CHORE -> chores.answer(tx, request.getChore());
             case BORROW -> Reply.newBuilder().setLoan(loans.lend(tx, request.getBorrow()));
             case TAKE_LOAN -> {
-                Loans.take(tx, request.getTakeLoan());
+                loans.take(tx, request.getTakeLoan());
                 yield loans.shortage(tx).map(Reply.newBuilder()::setShortage).orElseGet(Reply::newBuilder);
             }
             case KIND_NOT_SET ->

@@ -11,11 +11,14 @@ import larkspur.intake.v1.Totals;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Transaction;
 
-/** Counts a shard's unfinished orders, and holds them to its allowance: its even share of the limit, after {@link Loans}. */
+/**
+ * Counts a shard's unfinished orders, and holds them to its allowance: its even share of the limit, after {@link Loans}. When the limit is
+ * lowered, a shard hands back only allowance that it isn't using, and borrows the rest. So the shares in force always cover the backlog.
+ */
 public final class Backlogs {
     /** A job has at most this many orders on their way in a shard, so that new orders never queue behind a million. */
     private static final int JOB_WINDOW = 4096;
-    /** A shard never lends the last part of its share, so it can take orders while those that borrowed are out of reach. */
+    /** A shard keeps the last part of its share, so it can take orders while those that borrowed are out of reach. */
     private static final int KEPT_PART = 20;
     /** One that has filled fast will go on so, and keeps this part of its backlog again for the orders that come between loans. */
     private static final int HEADROOM_PART = 32;
@@ -48,9 +51,32 @@ public final class Backlogs {
         this.clusterLimit = clusterLimit;
     }
 
-    /** Once the limit is lowered, a shard may have lent more than its new share. It has the kept part while it wins that back. */
     public boolean isFull(Transaction tx) {
-        return used(tx) >= Math.max(allowance(tx), kept(tx));
+        Totals totals = totals(tx);
+        return used(tx) >= shareInForce(tx, totals) + totals.getNetBorrowed();
+    }
+
+    /**
+     * Takes the share in force as far towards the even one as the shard's orders allow. It goes on keeping a part meanwhile, since it
+     * may have lent more than the whole of its new share.
+     */
+    public void handBack(Transaction tx) {
+        Totals totals = totals(tx);
+        long needed = Math.max(used(tx), kept(tx)) - totals.getNetBorrowed();
+        long share = Math.max(share(tx), totals.hasShare() ? Math.min(totals.getShare(), needed) : needed);
+        if (share != totals.getShare()) {
+            Tables.TOTALS.set(tx, totals.toBuilder().setShare(share).build());
+        }
+    }
+
+    /** What it has yet to hand back of a limit that was lowered. */
+    long owed(Transaction tx) {
+        return shareInForce(tx, totals(tx)) - share(tx);
+    }
+
+    /** The allowance that no order takes up, the kept part included. */
+    long unused(Transaction tx) {
+        return allowance(tx) - used(tx);
     }
 
     private long kept(Transaction tx) {
@@ -113,7 +139,8 @@ public final class Backlogs {
                 .setMoving(moving(totals))
                 .setStuck(stuck)
                 .setFinishing(totals.getFinishing())
-                .setLimit(share(tx))
+                .setLimit(shareInForce(tx, totals))
+                .setConfiguredLimit(share(tx))
                 .setAccepted(totals.getAccepted())
                 .setSettled(totals.getAccepted() - moving(totals) - stuck);
     }
@@ -178,6 +205,11 @@ public final class Backlogs {
         return tally == Tally.FINISHING || tally == Tally.FINISHED;
     }
 
+    private long shareInForce(Transaction tx, Totals totals) {
+        return Math.max(share(tx), totals.getShare());
+    }
+
+    /** By the limit that is set, whatever is still in force. */
     private long allowance(Transaction tx) {
         return share(tx) + totals(tx).getNetBorrowed();
     }

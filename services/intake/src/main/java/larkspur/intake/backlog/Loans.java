@@ -26,10 +26,11 @@ public final class Loans {
 
     /** Nothing unless the shard should borrow. */
     public Optional<Shortage> shortage(Transaction tx) {
-        return backlogs.isShort(tx) || backlogs.lacksItsShare(tx)
+        return backlogs.isShort(tx) || backlogs.lacksItsShare(tx) || backlogs.owed(tx) > 0
                 ? Optional.of(Shortage.newBuilder()
                         .setShard(tx.shard())
                         .setSpare(backlogs.spare(tx))
+                        .setOwed(backlogs.owed(tx))
                         .putAllBorrowed(Tables.LOAN_BOOK.get(tx).getBorrowedMap())
                         .build())
                 : Optional.empty();
@@ -39,7 +40,7 @@ public final class Loans {
     public Loan lend(Transaction tx, Borrow request) {
         LoanBook book = Tables.LOAN_BOOK.get(tx);
         long total = book.getLentOrDefault(request.getBorrower(), 0);
-        long more = total == request.getBorrowed() ? offer(tx, request.getSpare()) : 0;
+        long more = total == request.getBorrowed() ? offer(tx, request) : 0;
         if (more > 0) {
             total += more;
             Tables.LOAN_BOOK.set(
@@ -49,8 +50,14 @@ public final class Loans {
         return Loan.newBuilder().setLender(tx.shard()).setTotal(total).build();
     }
 
+    /** A lender with nothing to spare gives up even its kept part for a lowered limit, or the backlog could grow past that. */
+    private long offer(Transaction tx, Borrow request) {
+        long offer = evenOut(tx, request.getSpare());
+        return offer > 0 ? offer : Math.min(request.getOwed(), backlogs.unused(tx));
+    }
+
     /** One that is not short always gives to one that is, so that after an outage no shard is left short. */
-    private long offer(Transaction tx, long borrowersSpare) {
+    private long evenOut(Transaction tx, long borrowersSpare) {
         long spare = backlogs.spare(tx);
         long half = Math.min(spare, (spare - borrowersSpare) / 2);
         if (!backlogs.isShort(tx)) {
@@ -59,7 +66,7 @@ public final class Loans {
         return half < spare / SMALLEST_PART ? 0 : half;
     }
 
-    public static void take(Transaction tx, Loan loan) {
+    public void take(Transaction tx, Loan loan) {
         LoanBook book = Tables.LOAN_BOOK.get(tx);
         long more = loan.getTotal() - book.getBorrowedOrDefault(loan.getLender(), 0);
         if (more > 0) {
@@ -69,6 +76,7 @@ public final class Loans {
                             .putBorrowed(loan.getLender(), loan.getTotal())
                             .build());
             Backlogs.changeAllowance(tx, more);
+            backlogs.handBack(tx);
         }
     }
 }
