@@ -30,6 +30,7 @@ final class Call {
     private Segments path = Segments.NONE;
     private Query query = Query.NONE;
     private boolean abandoned;
+    private long heldNanos;
     private Runnable onAnswered = () -> {};
 
     Call(Exchange exchange, RequestMetrics metrics, RandomGenerator random) {
@@ -65,6 +66,15 @@ final class Call {
 
     boolean isAbandoned() {
         return abandoned;
+    }
+
+    /** How long it has waited for its key to be checked. */
+    long heldNanos() {
+        return heldNanos;
+    }
+
+    void addHeld(long nanos) {
+        heldNanos += nanos;
     }
 
     /** See {@link Exchange#sentAfterNanos}. */

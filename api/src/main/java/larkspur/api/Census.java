@@ -126,6 +126,10 @@ final class Census {
         Json.objects(json, "gates", report.getGatesList(), Census::writeGate);
         FenceTrouble.write(json, report);
         Json.text(json, "feed_trouble", report.getFeedTrouble());
+        json.writeNumberProperty("settings_number", report.getSettingsNumber())
+                .writeArrayPropertyStart("differing_options");
+        report.getDifferingOptionsList().forEach(json::writeString);
+        json.writeEndArray();
         Json.object(json, "latency", List.of(report), Census::writeLatency);
     }
 

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.replication.Stores;
-import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,19 +197,26 @@ class IdentityTest {
 
     @Test
     void aDrainedFounderOnAnEmptyDiskLearnsItsClusterWhileAnotherFounderRuns() {
-        assertFounderHasReturned(restartDrainedFounderWithout(List.of(2)));
+        Town town = drainedFounderOnAnEmptyDiskWithout(List.of(2));
+        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
+        assertThat(town.directory(0).doubt()).isEmpty();
     }
 
+    /** The others can't tell it from another cluster's empty founder. They need nothing of it, not even to change the settings. */
     @Test
-    @ExpectedToFail(
-            value = "It knows only the founders, and the others can't tell it from another cluster's empty founder",
-            withExceptions = KnownFailure.class)
-    void andWhileNoOtherFounderRuns() {
-        Town town = restartDrainedFounderWithout(List.of(1, 2));
-        KnownFailure.of(() -> assertFounderHasReturned(town));
+    void whileNoOtherFounderRunsItStaysOutUntilItJoins() {
+        Town town = drainedFounderOnAnEmptyDiskWithout(List.of(1, 2));
+        assertThat(town.directory(0).doubt()).get().asString().contains("--join");
+        town.awaitCounting();
+
+        town.cluster.kill(0);
+        town.join(3, 0);
+        town.run(15);
+        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
+        assertThat(town.directory(0).doubt()).isEmpty();
     }
 
-    private static Town restartDrainedFounderWithout(List<Integer> down) {
+    private static Town drainedFounderOnAnEmptyDiskWithout(List<Integer> down) {
         Town town = DirectoryTest.movedHouse(new Town(1, 3));
         town.run(15);
         down.forEach(town.cluster::kill);
@@ -220,11 +226,6 @@ class IdentityTest {
         town.leaversMustShowTheId = true;
         town.run(60);
         return town;
-    }
-
-    private static void assertFounderHasReturned(Town town) {
-        assertThat(clusterOf(town, 0)).isEqualTo(clusterOf(town, 3));
-        assertThat(town.directory(0).doubt()).isEmpty();
     }
 
     @Test

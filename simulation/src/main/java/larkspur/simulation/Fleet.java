@@ -291,6 +291,10 @@ final class Fleet {
         restartAll();
     }
 
+    long backlogLimit() {
+        return settings.backlogLimit();
+    }
+
     void setBacklogLimit(long limit) {
         settings = settings(plan, limit, settings.keyWindow());
         restartAll();
@@ -356,6 +360,7 @@ final class Fleet {
                 clock,
                 random,
                 new PrometheusMeterRegistry(PrometheusConfig.DEFAULT));
+        host.node.settings().govern(api);
         host.server = new Wire.Server(loop, api, process::isAlive);
     }
 
@@ -418,7 +423,8 @@ final class Fleet {
                 plan.retryBudget(),
                 keyWindow,
                 plan.callTimeout(),
-                plan.repairAfter());
+                plan.repairAfter(),
+                false);
     }
 
     private static List<URI> addresses(String provider, int regions) {

@@ -49,7 +49,7 @@ final class Verdict {
 
     /** Each refusal has a floor of its own, so one in a bad second lowers that of no other. */
     private Stream<Finding> earlyRefusals(Evidence evidence) {
-        long share = world.plan.backlogLimit() / world.plan.shards();
+        long share = world.fleet.backlogLimit() / world.plan.shards();
         Predicate<Exchange> whileLeaderless = refusal ->
                 world.plan.shards() > 1 && world.fleet.leaders().wasAShardOutOfReach(refusal.getAnsweredMicros());
         return Stream.concat(
