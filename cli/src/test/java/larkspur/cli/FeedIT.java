@@ -158,6 +158,42 @@ class FeedIT {
         }
     }
 
+    @Test
+    void anOrdersEventsStayInOnePartitionWhenTheTopicGainsMore() throws Exception {
+        try (Broker broker = new Broker(dir.resolve("kafka"));
+                TestCluster started = TestCluster.up(
+                        dir.resolve("shop"),
+                        "--shards=1",
+                        "--feed=" + broker.address(),
+                        "--feed-properties=" + properties(broker))) {
+            cluster = started;
+            broker.start();
+            cluster.payment().setFaults("[{\"fault\": \"refuse\", \"match\": \"tok_flaky\"}]");
+            Storefront shop = cluster.storefront(0);
+            List<JsonNode> open = new ArrayList<>();
+            for (int customer = 0; customer < 8; customer++) {
+                open.add(
+                        shop.place("open-" + customer, new Storefront.Basket("MUG-" + customer, "tok_flaky", "12345")));
+            }
+            awaitEventsToSend(0);
+
+            broker.grow(TOPIC, 9);
+            await().atMost(Run.PATIENCE).pollInSameThread().until(() -> {
+                shop.place("later", Storefront.Basket.PLAIN);
+                return broker.read(TOPIC).stream().anyMatch(record -> record.partition() > 3);
+            });
+            cluster.payment().setFaults("[]");
+            for (JsonNode order : open) {
+                shop.awaitField(order, "charge", "charged");
+            }
+            awaitEventsToSend(0);
+
+            Map<String, List<CloudEvent>> stories = firstCopies(broker.read(TOPIC));
+            assertThat(open)
+                    .allSatisfy(order -> assertThat(stories.get(idOf(order))).hasSize(5));
+        }
+    }
+
     /** Its lines don't compress. */
     private static Storefront.Basket largeBasket() {
         Random random = new Random(1);

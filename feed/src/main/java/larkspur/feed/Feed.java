@@ -19,6 +19,7 @@ import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedEvent;
 import larkspur.intake.v1.FeedPage;
+import larkspur.intake.v1.Partitions;
 import larkspur.intake.v1.ReadFeed;
 import larkspur.platform.Loop;
 import larkspur.rules.Bytes;
@@ -219,7 +220,9 @@ public final class Feed {
 
         private void read() {
             Destination to = destination;
-            ReadFeed.Builder request = report.toBuilder();
+            ReadFeed.Builder request = report.toBuilder()
+                    .setPartitions(
+                            Partitions.newBuilder().setTopicId(to.topicId()).setCount(sink.partitions()));
             boolean aside = anyAside && loop.nanoTime() - asideDueNanos >= 0;
             if (aside) {
                 request.setAsideFrom(asideFrom);

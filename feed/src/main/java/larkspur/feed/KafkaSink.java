@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import larkspur.events.OrderRef;
 import larkspur.intake.v1.FeedEvent;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.internals.BuiltInPartitioner;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
@@ -34,6 +35,7 @@ public final class KafkaSink implements Sink {
     private final Map<String, Object> settings;
     private final String topic;
     private @Nullable CheckedProducer producer;
+    private volatile int partitions;
 
     /** Why the producer last refused to connect to an address. Its own failure would only say that it timed out. */
     private volatile @Nullable String refusal;
@@ -48,12 +50,19 @@ public final class KafkaSink implements Sink {
     public void locate(Consumer<Destination> then, Consumer<String> onFailure) {
         thread.execute(() -> {
             try {
-                then.accept(connected().destination(topic));
+                CheckedProducer guide = connected();
+                partitions = guide.kafka().partitionsFor(topic).size();
+                then.accept(guide.destination(topic));
             } catch (RuntimeException | LinkageError e) {
                 onFailure.accept(explain(e));
                 retire(producer);
             }
         });
+    }
+
+    @Override
+    public int partitions() {
+        return partitions;
     }
 
     @Override
@@ -90,8 +99,11 @@ public final class KafkaSink implements Sink {
     }
 
     private ProducerRecord<String, byte[]> record(FeedEvent event) {
+        String key = new OrderRef(event.getOrder()).id();
+        // Kafka's own rule for a key, but over the order's number of partitions.
+        int partition = BuiltInPartitioner.partitionForKey(key.getBytes(US_ASCII), event.getPartitions());
         // It has no timestamp of its own, or a topic's retention could delete a backlog as it arrived.
-        var record = new ProducerRecord<>(topic, new OrderRef(event.getOrder()).id(), CloudEvents.write(event));
+        var record = new ProducerRecord<>(topic, partition, key, CloudEvents.write(event));
         record.headers().add("content-type", CONTENT_TYPE);
         if (!event.getTraceparent().isEmpty()) {
             record.headers().add("traceparent", event.getTraceparent().getBytes(US_ASCII));

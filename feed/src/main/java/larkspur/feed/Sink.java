@@ -21,6 +21,11 @@ public interface Sink {
     /** Finds the ids of the topic and of the Kafka cluster that the brokers belong to. */
     void locate(Consumer<Destination> then, Consumer<String> onFailure);
 
+    /** How many partitions the topic had when it was last located. */
+    default int partitions() {
+        return 1;
+    }
+
     /** No other cluster's acknowledgement counts. */
     void send(String cluster, List<FeedEvent> events, Consumer<Outcome> then);
 }

@@ -19,8 +19,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class KafkaSinkTest {
     private static final String HTTP = "HTTP/1.1 400 Bad Request\r\n\r\n";
     private static final String TLS_ALERT = "\025\003\003\000\002\002\120";
-    private static final FeedEvent EVENT =
-            FeedEvent.newBuilder().setOrder(OrderRef.of("ada", 7).key()).build();
+    private static final FeedEvent EVENT = FeedEvent.newBuilder()
+            .setOrder(OrderRef.of("ada", 7).key())
+            .setPartitions(1)
+            .build();
 
     @ParameterizedTest
     @CsvSource({"PLAINTEXT, true", "PLAINTEXT, false", "SASL_PLAINTEXT, true"})

@@ -1,6 +1,7 @@
 package larkspur.intake.feed;
 
 import java.util.Set;
+import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.tables.Tables;
 import larkspur.intake.v1.EventName;
 import larkspur.intake.v1.FeedBacklog;
@@ -71,6 +72,13 @@ public final class FeedOutbox {
             SetAside.fill(tx, page, request.getAsideFrom());
         } else {
             fill(tx, bounds, page);
+        }
+        if (request.hasPartitions()) {
+            bounds.setPartitions(
+                    Partitioning.update(bounds.getPartitions(), request.getPartitions(), Backlogs.lastStamp(tx)));
+        }
+        for (int place = 0; place < page.getEventsCount(); place++) {
+            page.setEvents(place, Partitioning.withCount(bounds.getPartitions(), page.getEvents(place)));
         }
         if (!bounds.build().equals(before)) {
             Tables.FEED_BOUNDS.set(tx, bounds.build());
