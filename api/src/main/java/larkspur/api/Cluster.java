@@ -64,6 +64,7 @@ public interface Cluster {
     /** The request may or may not have had its effect. */
     enum Undecided implements Outcome {
         OVERLOADED,
-        UNAVAILABLE
+        UNAVAILABLE,
+        CLOSED
     }
 }

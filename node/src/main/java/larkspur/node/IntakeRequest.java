@@ -103,6 +103,7 @@ final class IntakeRequest {
                 switch (failure) {
                     case OVERLOADED -> Undecided.OVERLOADED;
                     case UNAVAILABLE -> Undecided.UNAVAILABLE;
+                    case CLOSED -> Undecided.CLOSED;
                 });
     }
 }

@@ -349,12 +349,12 @@ class SagaTest {
                 .singleElement()
                 .asString()
                 .contains((sender ? "source" : "sink") + " has forgotten events", "every node must be restored");
-        assertThatBothServicesAreUnavailable();
+        assertThatBothServicesAreClosed();
 
         cluster.losePower(0);
         cluster.losePower(3);
         simulation.runFor(Duration.ofSeconds(10));
-        assertThatBothServicesAreUnavailable();
+        assertThatBothServicesAreClosed();
         assertThat(acknowledged).hasSize(25);
         assertThat(handled).hasSize(25);
     }
@@ -372,7 +372,7 @@ class SagaTest {
         emitFor(100);
         simulation.runFor(Duration.ofSeconds(5));
         assertThat(acknowledged).hasSize(125);
-        assertThatBothServicesAreUnavailable();
+        assertThatBothServicesAreClosed();
         assertThat(handled).hasSize(25);
     }
 
@@ -396,13 +396,13 @@ class SagaTest {
         assertThat(ask(sink, "taken")).isEqualTo(10);
     }
 
-    private void assertThatBothServicesAreUnavailable() {
+    private void assertThatBothServicesAreClosed() {
         List<Object> answers = new ArrayList<>();
         for (Counters service : List.of(source, sink)) {
             client.get(service).ask(0, StringValue.of("taken"), Duration.ZERO, answers::add, answers::add);
         }
         simulation.runFor(Duration.ofMillis(500));
-        assertThat(answers).containsExactly(Requests.Failure.UNAVAILABLE, Requests.Failure.UNAVAILABLE);
+        assertThat(answers).containsExactly(Requests.Failure.CLOSED, Requests.Failure.CLOSED);
     }
 
     @ParameterizedTest

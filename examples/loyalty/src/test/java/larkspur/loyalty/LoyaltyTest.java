@@ -27,6 +27,7 @@ import larkspur.replication.Assignment;
 import larkspur.replication.GroupId;
 import larkspur.replication.Stores;
 import larkspur.rules.Call;
+import larkspur.rules.Position;
 import larkspur.rules.Subject;
 import larkspur.rules.v1.Verdict;
 import larkspur.saga.Participant;
@@ -34,6 +35,8 @@ import larkspur.saga.Saga;
 import larkspur.saga.calls.LedgerSource;
 import larkspur.saga.calls.Provider;
 import larkspur.saga.fence.Origin;
+import larkspur.saga.fence.Region;
+import larkspur.saga.fence.Witness;
 import larkspur.saga.gate.AdaptiveGate;
 import larkspur.saga.routing.Placement;
 import larkspur.saga.routing.Requests;
@@ -281,7 +284,7 @@ class LoyaltyTest {
         }
     }
 
-    private record YesToAll(Loop loop) implements Provider {
+    private record YesToAll(Loop loop) implements Provider, Witness {
         private static final Map<String, String> RESULTS =
                 Map.of("authorize", "authorized", "capture", "captured", "reserve", "reserved", "book", "booked");
 
@@ -305,6 +308,26 @@ class LoyaltyTest {
         @Override
         public void lookUp(Subject subject, Consumer<Answer> callback) {
             loop.execute(() -> callback.accept(new Listed(List.of())));
+        }
+
+        @Override
+        public List<Region> regions() {
+            return List.of(new Region("anyone", 0, this));
+        }
+
+        @Override
+        public void install(Installation request, Consumer<InstallAnswer> callback) {
+            loop.execute(() -> callback.accept(new Installed()));
+        }
+
+        @Override
+        public void calls(String caller, Optional<Position> after, String cursor, Consumer<CallsAnswer> callback) {
+            loop.execute(() -> callback.accept(new Forgotten()));
+        }
+
+        @Override
+        public void fences(String prefix, Consumer<FencesAnswer> callback) {
+            loop.execute(() -> callback.accept(new Fences(List.of())));
         }
 
         @Override

@@ -87,12 +87,12 @@ final class CallOutcomes {
                 : conclude(task, failure, tookMillis);
     }
 
-    /** A forward call has its budget. A follow-up would otherwise wait for a usable look-up for ever. */
+    /** Only a look-up can settle a call in doubt, and a follow-up has no budget that would end its wait for a usable one. */
     private boolean hasStayedUnusable(Task task) {
         if (task.unusableSince == 0) {
             task.unusableSince = store.elapsedMillis();
         }
-        return !isForward(task) && store.elapsedMillis() - task.unusableSince >= Caller.LOOK_UP_PATIENCE.toMillis();
+        return store.elapsedMillis() - task.unusableSince >= Caller.LOOK_UP_PATIENCE.toMillis();
     }
 
     private @Nullable Decision giveBackUnusable(Task task, String error, long tookMillis) {

@@ -25,10 +25,8 @@ public interface Provider {
     /** The same, but it first closes the key. */
     void closeAndLookUp(Subject subject, String key, Origin origin, Consumer<Answer> callback);
 
-    /** The regions that have the subjects which this object is used for. */
-    default List<Region> regions() {
-        return List.of();
-    }
+    /** The regions that have the subjects which this object is used for. There is at least one. */
+    List<Region> regions();
 
     /** The {@linkplain Region#number number} of the subject's region. */
     default int regionOf(Subject subject) {

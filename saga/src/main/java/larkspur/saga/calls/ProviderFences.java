@@ -21,7 +21,7 @@ public final class ProviderFences {
 
     /** For a request about the subject that leaves now. */
     public Origin originOf(Subject subject) {
-        return regions.isEmpty() ? new Origin("", "") : of(subject).origin();
+        return of(subject).origin();
     }
 
     List<RegionFence> regions() {
@@ -29,7 +29,7 @@ public final class ProviderFences {
     }
 
     boolean holdsNone() {
-        return !regions.isEmpty() && regions.stream().noneMatch(RegionFence::isHeld);
+        return regions.stream().noneMatch(RegionFence::isHeld);
     }
 
     RegionFence of(Subject subject) {

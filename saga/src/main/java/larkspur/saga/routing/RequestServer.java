@@ -165,7 +165,7 @@ public final class RequestServer<Q extends MessageLite, R extends MessageLite> {
             if (requester.isGone() || (!mayWait && loop.nanoTime() - cameNanos >= Requests.PATIENCE.toNanos())) {
                 requester.trouble(Trouble.FAILED);
             } else if (!store.fence().isOpen() && !service.isServedWhileClosed(request)) {
-                requester.trouble(Trouble.FAILED);
+                requester.trouble(Trouble.CLOSED);
             } else if (store.fence().awaitsFirstAnswers() && loop.nanoTime() - cameNanos < GRACE.toNanos()) {
                 answerAfterAPause();
             } else if (!reader.isEmpty() && !rate.allows(reader)) {

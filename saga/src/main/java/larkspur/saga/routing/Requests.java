@@ -55,7 +55,9 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
     /** Why a request has no reply. It may have had its effect all the same. */
     public enum Failure {
         OVERLOADED,
-        UNAVAILABLE
+        UNAVAILABLE,
+        /** The shard serves nobody until it has been recovered. */
+        CLOSED
     }
 
     private final Surroundings world;
@@ -474,6 +476,7 @@ public final class Requests<Q extends MessageLite, R extends MessageLite> {
                     }
                 }
                 case OVERLOADED -> fail(Failure.OVERLOADED);
+                case CLOSED -> fail(Failure.CLOSED);
                 case FAILED, UNRECOGNIZED -> fail(Failure.UNAVAILABLE);
             }
         }
