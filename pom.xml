@@ -45,6 +45,8 @@
     <protobuf.version>4.36.2</protobuf.version>
     <kafka.version>4.4.0</kafka.version>
     <errorprone.flags>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.flags>
+    <!-- Tests and their classes run side by side. A module whose tests share real sockets or the log turns that off. -->
+    <tests.parallel>true</tests.parallel>
   </properties>
 
   <dependencyManagement>
@@ -215,6 +217,13 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <properties>
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = ${tests.parallel}
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
+            </configurationParameters>
+          </properties>
         </configuration>
       </plugin>
       <plugin>
@@ -325,6 +334,47 @@
                     <arg>${errorprone.flags} -Xep:NullAway:OFF -XepOpt:NullAway:AnnotatedPackages=larkspur</arg>
                   </compilerArgs>
                 </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+
+    <!-- Only runs tests, on what an earlier `package` built. It rewrites no class or jar, so several runs can share a checkout. -->
+    <profile>
+      <id>prebuilt</id>
+      <properties>
+        <spotless.check.skip>true</spotless.check.skip>
+        <protobuf.skip>true</protobuf.skip>
+        <assembly.skipAssembly>true</assembly.skipAssembly>
+        <maven.main.skip>true</maven.main.skip>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-resources-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-compiler-plugin</artifactId>
+            <configuration>
+              <skip>true</skip>
+            </configuration>
+          </plugin>
+          <!-- Once any goal of `package` has run, even a skipped one, Maven no longer hands on a module's classes. -->
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-jar</id>
+                <phase>none</phase>
+              </execution>
+              <execution>
+                <id>default</id>
+                <phase>none</phase>
               </execution>
             </executions>
           </plugin>

@@ -10,6 +10,8 @@
   <description>The larkspur command, and the tests of the whole</description>
   <properties>
     <cloudevents.version>4.0.1</cloudevents.version>
+    <tests.parallel>false</tests.parallel>
+    <clusters.per.core>0.67</clusters.per.core>
   </properties>
   <dependencies>
     <dependency>
@@ -140,8 +142,15 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- A test's cluster is six JVMs or more, so one class runs for each eight cores. -->
-          <forkCount>0.125C</forkCount>
+          <properties>
+            <!-- A class whose tests share one cluster needs @Execution(SAME_THREAD). -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled = true
+              junit.jupiter.execution.parallel.mode.default = concurrent
+              junit.jupiter.execution.parallel.config.dynamic.factor = ${clusters.per.core}
+              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor = 1
+            </configurationParameters>
+          </properties>
           <systemPropertyVariables>
             <larkspur.launcher>${project.build.directory}/larkspur/larkspur</larkspur.launcher>
           </systemPropertyVariables>

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Checks the models with Spin and a C compiler: each rule must hold, and must fail without any one of its parts.
-# Usage: models/check.sh [start-gate | cold-start | membership | twins] [OPTION...]. The options go to every run, such as -DTERMS=3.
+# Usage: models/check.sh [quick | start-gate | cold-start | membership | twins] [OPTION...]. The options go to every run, such as -DTERMS=3.
 set -eu
 models="$(cd "$(dirname "$0")" && pwd)"
 work="$(mktemp -d)"
@@ -73,7 +73,24 @@ twins() {
   check 0 "$@"
 }
 
+# Each model within bounds that take seconds, and that are still wide enough to show the loss of one part.
+quick() {
+  model=start-gate
+  check 1 -DTERMS=1 -DNO_GATE
+  check 0 -DTERMS=1
+  model=cold-start
+  check 1 -DALL_AT_ONCE -DRESTARTS=0 -DNO_LEAP
+  check 0 -DALL_AT_ONCE -DRESTARTS=0
+  model=membership
+  check 1 -DFOUNDERS=2 -DCHANGES=1 -DNO_ANSWER_WITHOUT_REPLICA
+  check 0 -DFOUNDERS=2 -DCHANGES=1
+  model=twins
+  check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
+  check 0 -DRESTARTS=0 -DEPOCHS=2
+}
+
 case "${1:-}" in
+  quick) quick ;;
   start-gate) shift; start_gate "$@" ;;
   cold-start) shift; cold_start "$@" ;;
   membership) shift; membership "$@" ;;

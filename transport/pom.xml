@@ -8,6 +8,11 @@
   </parent>
   <artifactId>transport</artifactId>
   <description>Real threads and sockets: the loop, the peer network, and HTTP servers and clients</description>
+  <properties>
+    <!-- Its tests read the log and wait on real sockets, so classes that run side by side each get a JVM. -->
+    <tests.parallel>false</tests.parallel>
+    <forkCount>0.5C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>larkspur</groupId>

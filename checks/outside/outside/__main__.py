@@ -70,7 +70,7 @@ def run_trial(scenario: Scenario, port: int, options: argparse.Namespace) -> Out
         record = without_the_forgotten(whole)
         verdicts = examine_and_count(Evidence(record))
         examine_the_forgotten(whole, verdicts)
-        outcome = outcome_of(folder, record, verdicts)
+        outcome = outcome_of(folder, record, verdicts, scenario.promises)
     except Exception:
         print(f"{scenario.name}: DID NOT FINISH\n{traceback.format_exc()}", file=sys.stderr)
         return None

@@ -35,9 +35,11 @@ def examine_and_count(evidence: Evidence) -> Verdicts:
     return verdicts
 
 
-def outcome_of(folder: Path, record: Record, verdicts: Verdicts) -> Outcome:
+def outcome_of(folder: Path, record: Record, verdicts: Verdicts, promises: tuple[str, ...] | None = None) -> Outcome:
     """Concludes, and writes the counter-examples to broken.txt."""
     conclude(record, verdicts)
+    if promises:
+        verdicts.restrict_to(promises)
     stories = (f"{promise}: {story}\n" for promise, stories in verdicts.stories.items() for story in stories)
     (folder / "broken.txt").write_text("\n".join(stories))
     timings = [

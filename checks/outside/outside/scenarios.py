@@ -8,6 +8,7 @@ from functools import partial
 
 from .cluster import Cluster
 from .holds import play_holds
+from .judge.verdicts import UNTIMED_PROMISES
 from .mistakes import make_mistakes
 from .moves import REPAIR_AFTER_S
 from .providers import FAULTS
@@ -34,6 +35,12 @@ async def _crashes(trial: Trial) -> None:
     stops = nodes.kill, nodes.kill, nodes.terminate, nodes.kill_all, nodes.freeze, nodes.freeze_past_call_timeout
     await _shuffled(trial, *stops, nodes.wipe, nodes.roll_back, nodes.flip_in_log)
     await nodes.flip_in_rows()
+
+
+async def _smoke(trial: Trial) -> None:
+    nodes = trial.nodes
+    await _be_unreliable(trial)
+    await _shuffled(trial, nodes.kill, nodes.wipe, nodes.kill_all)
 
 
 async def _partitions(trial: Trial) -> None:
@@ -226,5 +233,6 @@ LANES = (
         Scenario("replaced", partial(play_twins, copied=False), nodes=4),
         Scenario("restore", play_restores, meddling=False, balances=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
+        Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
     ),
 )

@@ -44,6 +44,8 @@ class Scenario:
     poison_customer: str | None = None
     skew: float = 1.0  # Zipf's exponent over 20,000 customers; at 1 the first places a tenth of the orders
     linger_s: float = 15  # how long after ordering a shopper may look or send again
+    rate: int = RATE
+    promises: tuple[str, ...] | None = None  # only these are judged, and each needs evidence
 
     def options(self, archive: Path) -> list[str]:
         options = [f"--backlog-limit={self.backlog_limit}", f"--retry-budget={self.budget_s}s"]
@@ -72,7 +74,7 @@ class Trial:
     async def run(self, folder: Path) -> None:
         await self._prepare()
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.shoppers.arrive(RATE))
+            tasks.create_task(self.shoppers.arrive(self._scenario.rate))
             tasks.create_task(self._meddle())
             await asyncio.sleep(RAMP_S + 3)
             try:
@@ -99,7 +101,7 @@ class Trial:
         ends = [shard["last_bucket"] for shard in (await self.client.ask("/v1/topology"))["shards"]]
         scenario = self._scenario
         limits = scenario.backlog_limit, scenario.budget_s
-        self.recorder.add(Setup(RATE, *limits, scenario.poison_customer, ends, feed=scenario.feed))
+        self.recorder.add(Setup(scenario.rate, *limits, scenario.poison_customer, ends, feed=scenario.feed))
 
     async def _meddle(self) -> None:
         if self._scenario.meddling:

@@ -50,6 +50,8 @@ PROMISES = {
     "C1": "The check's own client kept up, so its times can be trusted",
     "C2": "Between a copy and its restore, the copy's orders ended in every way",
 }
+# A busy machine can't break these, since they hold however long anything takes.
+UNTIMED_PROMISES = (*(f"P{number}" for number in (*range(1, 8), *range(14, 21))), "D2", "D4", "D6")
 STORIES_KEPT = 5
 
 
@@ -76,6 +78,15 @@ class Verdicts:
                     self.stories[promise].append(story)
         for name, tally in other.tallies.items():
             self.tallies[name].update(tally)
+
+    def restrict_to(self, promises: tuple[str, ...]) -> None:
+        """Forgets all other promises. One of these that has no evidence counts as broken."""
+        for by_promise in (self.checked, self.broken, self.stories):
+            for promise in by_promise.keys() - promises:
+                del by_promise[promise]
+        for promise in promises:
+            if not self.checked[promise]:
+                self.expect(promise, False, "the run has no evidence for it")
 
     def _has_room(self, promise: str, heading: str) -> bool:
         return sum(story.startswith(heading) for story in self.stories[promise]) < STORIES_KEPT

@@ -28,9 +28,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.JsonNode;
 
 /** What other people's tools rely on, held against a real node that has been through an outage. */
+@Execution(ExecutionMode.SAME_THREAD) // The tests share one cluster.
 class ConventionsIT {
     private static final Path DEPLOY = Path.of("../deploy");
     private static final String ORDERS = "/v1/customers/{customer}/orders";

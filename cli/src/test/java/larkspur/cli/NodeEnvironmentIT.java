@@ -18,10 +18,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the shell, the clock and the log's reader may do to a node. Each test starts the cluster's one node in its own way. */
+@Execution(ExecutionMode.SAME_THREAD) // The tests share one cluster.
 class NodeEnvironmentIT {
     private static TestCluster cluster;
 

@@ -34,11 +34,13 @@ import larkspur.testkit.SimulatedProcess;
 import larkspur.testkit.Simulation;
 import larkspur.testkit.Tap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
 /** The runtime on real Raft groups. The source and the sink have nodes of their own, and the client's node has no store. */
+@Isolated // Some tests read the log, which all share.
 class SagaTest {
     private static final List<Integer> SOURCE_NODES = List.of(0, 1, 2);
     private static final List<Integer> SINK_NODES = List.of(3, 4, 5);
