@@ -12,6 +12,7 @@
   <description>Calls every route through a client that is generated from the OpenAPI description</description>
   <properties>
     <okhttp.version>4.12.0</okhttp.version>
+    <tests.parallel>false</tests.parallel>
   </properties>
 
   <!-- What the generator's default Java client needs. -->
