@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -21,6 +20,9 @@ import larkspur.saga.v1.RecoveryRequest;
 final class Fencing {
     /** How long the providers' positions must stand still before it is assumed that no other copy of the shard is at work. */
     private static final Duration QUIET = Duration.ofSeconds(2);
+
+    /** How long an open shard waits for a provider to show that it still has the shard's fences. */
+    private static final Duration PATIENCE_WHILE_OPEN = Duration.ofMinutes(1);
 
     /** One name under which a region may have heard calls that the shard does not know. */
     record Caller(Region region, String name, Optional<Position> upTo) {}
@@ -42,11 +44,13 @@ final class Fencing {
     private final Run run;
     private final List<Region> regions;
     private final Consumer<Fenced> then;
+    private final long beganMillis;
     private List<RecoveryReply> groups = List.of();
 
     Fencing(Run run, Consumer<Fenced> then) {
         this.run = run;
         this.then = then;
+        this.beganMillis = run.store.elapsedMillis();
         this.regions = run.providers.stream()
                 .flatMap(source -> source.provider().regions().stream())
                 .toList();
@@ -54,6 +58,10 @@ final class Fencing {
 
     void start() {
         run.enter(Phase.CHECKING);
+        describe();
+    }
+
+    private void describe() {
         run.askAll(RecoveryRequest.newBuilder(), replies -> {
             groups = replies;
             if (groups.stream().anyMatch(RecoveryReply::getForgotEvents)) {
@@ -63,9 +71,24 @@ final class Fencing {
             } else if (groups.stream().allMatch(RecoveryReply::getCompared)) {
                 survey(this::check);
             } else {
-                run.after(Run.RETRY, this::start);
+                run.after(Run.RETRY, this::describe);
             }
         });
+    }
+
+    /** A request that waited for good would one day recover a shard that nobody has looked at. */
+    private void checkAgain() {
+        if (run.store.elapsedMillis() - beganMillis < PATIENCE_WHILE_OPEN.toMillis()) {
+            describe();
+        } else {
+            leaveOpen();
+        }
+    }
+
+    private void leaveOpen() {
+        // A leader may have opened the shard and lost its term before it said so.
+        run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll());
+        run.finish(run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN, "");
     }
 
     private boolean groupsAreSound() {
@@ -83,11 +106,9 @@ final class Fencing {
                     run.waitFor("");
                     next.accept(new Survey(region, fences));
                 }
-                // An outage gives an open shard no cause for recovery.
-                case Witness.Failed _ when groupsAreSound() -> next.accept(new Survey(region, ownFencesAt(region)));
                 case Witness.Failed(String error) -> {
                     run.waitFor(region.name() + " gives no list of fences: " + error);
-                    run.after(Run.RETRY, () -> survey(region, next));
+                    run.after(Run.RETRY, groupsAreSound() ? this::checkAgain : () -> survey(region, next));
                 }
             }
         }));
@@ -103,9 +124,7 @@ final class Fencing {
 
     private void check(List<Survey> first) {
         if (groupsAreSound() && first.stream().noneMatch(this::hasLostAFence)) {
-            // A leader may have opened the shard and lost its term before it said so.
-            run.changeRow(row -> row.clearUnfinishedSince().clearDoubtsAll());
-            run.finish(run.row().getUpgrading() ? Phase.UPGRADING : Phase.OPEN, "");
+            leaveOpen();
         } else if (run.row().getAsked().getTakeOver()) {
             raise(first);
         } else {
@@ -238,7 +257,7 @@ final class Fencing {
     private static Stream<Map.Entry<Fence, RecoveryReply.Caller>> callersAt(Region region, List<RecoveryReply> groups) {
         return groups.stream()
                 .flatMap(group -> group.getCallersList().stream()
-                        .filter(caller -> Objects.equals(caller.getRegion(), region.name()))
+                        .filter(caller -> caller.getRegion().equals(region.name()))
                         .map(caller -> Map.entry(Fence.parse(group.getFence()), caller)));
     }
 }

@@ -87,14 +87,16 @@ public final class ShardRecovery {
     /** Call it several times a second. */
     public void upkeep() {
         StoredRecovery row = RecoveryRow.read(store.rows());
-        if (run != null && run.isLive() && (requested || (!row.hasAsked() && fence.isOpen()))) {
+        // New orders get no further until an upgrade has taken the old work, so that goes first.
+        boolean wanted = row.hasAsked() && !(fence.isOpen() && fence.isUpgrading());
+        if (run != null && run.isLive() && (requested || (!wanted && fence.isOpen()))) {
             return;
         }
         if (run != null) {
             run.end();
             run = null;
         }
-        requested = row.hasAsked();
+        requested = wanted;
         Phase phase = row.getReport().getPhase();
         if (requested) {
             Run next = begin();
