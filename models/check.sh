@@ -102,6 +102,9 @@ quick() {
   model=twins
   check 1 -DRESTARTS=0 -DEPOCHS=2 -DNO_EPOCHS
   check 0 -DRESTARTS=0 -DEPOCHS=2
+  model=fence
+  check 1 -DFAULTS=1 -DNO_REFUSAL
+  check 0 -DFAULTS=1
 }
 
 case "${1:-}" in
