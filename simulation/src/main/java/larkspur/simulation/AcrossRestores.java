@@ -12,7 +12,7 @@ import larkspur.verify.evidence.Sighting;
 
 /**
  * Judges the answers that {@link Recollection} leaves out. An order ends as its customer was told, and its version rises in a
- * recovery, whichever history showed it before.
+ * recovery, unless it is exactly as it was, whichever history showed it before.
  */
 record AcrossRestores(Forks forks, Story story) {
     /** Returns what is broken, in words. */
@@ -51,7 +51,8 @@ record AcrossRestores(Forks forks, Story story) {
             if (!forks.isStale(later.via())
                     && forks.closures().closedBetween(was.getCustomer(), told.answeredMicros(), later.answeredMicros())
                     && !mayShareATimeline(told, later)
-                    && later.order().getVersion() <= was.getVersion()) {
+                    && later.order().getVersion() <= was.getVersion()
+                    && !later.order().equals(was)) {
                 return flaw("its version did not rise in the recovery", told, later);
             }
         }

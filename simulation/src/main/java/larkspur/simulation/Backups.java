@@ -29,7 +29,7 @@ final class Backups {
     }
 
     Forks forks() {
-        return new Forks(List.copyOf(forks), fleet.closures());
+        return new Forks(List.copyOf(forks), fleet.closures(), world.plan);
     }
 
     /** After a short one, calls of the nodes that were killed are still on their way. */

@@ -59,9 +59,6 @@ final class Closing {
             dismissWhatCannotBePaid();
         }
         failures.addAll(world.fleet.leaders().leftIn(Leaders.UNFINISHED));
-        if (!world.fleet.leaders().doKeysMatchOrders(world.vaults.isInUse())) {
-            failures.add("The keys that never expire are not those of the orders on the nodes");
-        }
     }
 
     /** With no call under way, a power cut must cost no look-up and move no stuck order. {@link Closures} sees to it that no shard closes. */

@@ -10,10 +10,10 @@ import larkspur.load.v1.Exchange;
  *
  * @param all earliest first
  */
-record Forks(List<Fork> all, Closures closures) {
+record Forks(List<Fork> all, Closures closures, Plan plan) {
     /** The run as it stood before the fork with this index. */
     Forks before(int index) {
-        return new Forks(all.subList(0, index), closures);
+        return new Forks(all.subList(0, index), closures, plan);
     }
 
     /** Whether the answer came from a twin, or between a copy and its restore. */
@@ -44,6 +44,18 @@ record Forks(List<Fork> all, Closures closures) {
         return unannounced().stream()
                 .anyMatch(fork -> fork.forgets(exchange.getAnsweredMicros())
                         && !closures.hasClosedAfter(fork, exchange.getCustomer()));
+    }
+
+    /** Whether the answer came after the copy of a twin that then shut its shard out. */
+    boolean isUnknownToATwin(Exchange exchange) {
+        return all.stream()
+                .anyMatch(fork -> fork.kind() == Fork.Kind.TWIN
+                        && fork.copyMicros() <= exchange.getAnsweredMicros()
+                        && exchange.getSentMicros() < closures.staleUntil(fork, exchange.getCustomer()));
+    }
+
+    boolean hasTwin() {
+        return all.stream().anyMatch(fork -> fork.kind() == Fork.Kind.TWIN);
     }
 
     List<Fork> unannounced() {

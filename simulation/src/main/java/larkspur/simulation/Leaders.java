@@ -1,14 +1,15 @@
 package larkspur.simulation;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -208,20 +209,30 @@ final class Leaders {
         return rows;
     }
 
-    /** Whether each key that is kept from expiring names an order on the nodes. Without an archive, each order must have one too. */
-    boolean doKeysMatchOrders(boolean archiving) {
-        return IntStream.range(0, plan.shards()).allMatch(shard -> {
+    /** How the keys that are kept from expiring differ from the orders on the nodes. */
+    record Keys(int withoutAnOrder, Collection<String> ordersWithoutOne) {}
+
+    Keys keys() {
+        int withoutAnOrder = 0;
+        List<String> ordersWithoutOne = new ArrayList<>();
+        for (int shard = 0; shard < plan.shards(); shard++) {
             Term term = Objects.requireNonNull(newest.get(plan.groupOf("intake", shard)));
             List<Long> keys = new ArrayList<>();
-            Set<Long> orders = new HashSet<>();
+            List<OrderRef> orders = new ArrayList<>();
             scan(
                     term,
                     "intake",
                     'k',
                     (_, row) -> keys.add(Bytes.decode(KeyRow.parser(), row).getStamp()));
-            scan(term, "intake", 'o', (key, _) -> orders.add(new OrderRef(key.substring(1)).stamp()));
-            return keys.stream().allMatch(orders::remove) && (archiving || orders.isEmpty());
-        });
+            scan(term, "intake", 'o', (key, _) -> orders.add(new OrderRef(key.substring(1))));
+            Map<Long, Long> named = keys.stream().collect(groupingBy(stamp -> stamp, HashMap::new, counting()));
+            orders.stream()
+                    .filter(order -> named.merge(order.stamp(), -1L, Long::sum) < 0)
+                    .forEach(order -> ordersWithoutOne.add(order.id()));
+            withoutAnOrder +=
+                    (int) named.values().stream().filter(left -> left > 0).count();
+        }
+        return new Keys(withoutAnOrder, ordersWithoutOne);
     }
 
     /** Names the stores that have no leader, are in an outage, or have rows in these tables. */

@@ -110,10 +110,11 @@ final class Recollection {
 
     /**
      * Each history can make an order of one key. Recovery gives the key to one of them, and calls the others off. Those must never
-     * have had an effect, and no current answer to the key may name them.
+     * have had an effect, and once one history is left, no answer to the key may name them.
      */
     private Set<String> displaced() {
-        Set<String> kept = ids(shown(answers.stream().filter(answer -> answer.hasPlace() && forks.isCurrent(answer))));
+        Set<String> kept = ids(shown(answers.stream()
+                .filter(answer -> answer.hasPlace() && forks.isCurrent(answer) && !forks.isUnknownToATwin(answer))));
         kept.addAll(ids(shown(answers.stream().filter(forks::isCurrent))
                 .filter(order -> !Set.of("cancelled", "rejected").contains(order.getStatus()))));
         calls.stream()
@@ -154,7 +155,10 @@ final class Recollection {
                 continue;
             }
             Place first = request.getPlace();
-            recalled.addOrders(order.toBuilder().setContentsDigest(OrderJson.digest(first.getContents())));
+            SeenOrder.Builder whole = order.toBuilder().setContentsDigest(OrderJson.digest(first.getContents()));
+            // Its time is read from its id, which a clock that was ahead has pushed on, and not the other history's ids
+            // with it.
+            recalled.addOrders(forks.plan().faults().contains(Fault.CLOCK_STEP) ? whole.setAcceptedMicros(0) : whole);
             // With no basket to compare, the key returns its order whatever is sent under it.
             if (exchange.hasPlace()) {
                 recalled.getPlaceBuilder().setContents(first.getContents()).setPaymentToken(first.getPaymentToken());

@@ -100,8 +100,12 @@ final class Rollbacks {
         world.story.count("adapters that lost their fences", 1);
     }
 
+    /** The command finds a lost fence only if that provider answers, so the operator runs it again once all is well. */
     void recoverLostFences() {
         recoverInTrouble(world.recoveries::recoverAll);
+        world.providers.answerAtOnce();
+        world.simulation.runUntil(() -> !world.recoveries.isBusy(), Duration.ofMinutes(3));
+        world.recoveries.recoverAll();
     }
 
     /** Shoppers send their keys again, nodes crash in the middle of the recovery, and half of the time there is another storm. */

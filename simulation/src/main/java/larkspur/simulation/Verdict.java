@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
 import larkspur.simulators.v1.Call;
 import larkspur.verify.checks.Finding;
+import larkspur.verify.checks.Promise;
 import larkspur.verify.checks.Terms;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,11 @@ final class Verdict {
                         .forEach(finding -> failures.add("Before a restore, " + finding)));
         Evidence kept = Recollection.of(forks, history, audit, calls);
         failures.addAll(Evidence.words(Stream.concat(kept.judge(terms, world.story).stream(), earlyRefusals(kept))
-                .filter(finding -> !dismissals.explain(finding))));
+                .filter(finding -> !dismissals.explain(finding) && !isBookedAgainstATwin(finding, calls))));
         failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
         failures.addAll(dismissals.judge());
         checkCrowding(kept);
+        checkKeys(kept);
         checkLookUps(calls);
         new Evidence(history, audit, calls).tellFirst(failures, world.story);
         return failures;
@@ -59,6 +61,29 @@ final class Verdict {
                                 whileLeaderless,
                                 terms(new Terms.BacklogLimit(Math.ceilDiv(share, LEAST_PART_OF_A_SHARE), 0)))
                         .stream());
+    }
+
+    /** The second limit: one cluster may book an order whose hold the other has voided in cancelling it. */
+    private boolean isBookedAgainstATwin(Finding finding, List<Call> calls) {
+        List<String> done = calls.stream()
+                .filter(call -> call.getOrder().equals(finding.order()) && Providers.wasHeard(call))
+                .map(call -> call.getReason().isEmpty() ? call.getResult() : call.getReason())
+                .toList();
+        return finding.promise() == Promise.P19
+                && forks.hasTwin()
+                && done.containsAll(List.of("cancelled", "voided", "booked", "unbooked"));
+    }
+
+    /** An order that has lost its key to another is not in the evidence. */
+    private void checkKeys(Evidence evidence) {
+        Leaders.Keys keys = world.fleet.leaders().keys();
+        boolean lacking = !world.vaults.isInUse()
+                && evidence.audit().stream()
+                        .flatMap(page -> page.getOrdersList().stream())
+                        .anyMatch(order -> keys.ordersWithoutOne().contains(order.getId()));
+        if (lacking || keys.withoutAnOrder() > 0) {
+            failures.add("The keys that never expire are not those of the orders on the nodes: " + keys);
+        }
     }
 
     private void checkCrowding(Evidence evidence) {

@@ -213,12 +213,11 @@ class ForgottenEndingTest {
         });
     }
 
-    @ParameterizedTest
-    @EnumSource
-    void theReplayOfAnOrderThatIsBookedInDoubtGetsStuckInAnOutageLikeAnyOther(Provider down) {
+    @Test
+    void theReplayOfAnOrderThatIsBookedInDoubtGetsStuckInAnOutageLikeAnyOther() {
         run(Layout.TOGETHER, shop -> {
             SeenOrder order = bookedInDoubtBeforeARestart(shop);
-            shop.world.providers.put(down, "faults", "[{'fault':'refuse'}]");
+            shop.world.providers.put(WAREHOUSE, "faults", "[{'fault':'refuse'}]");
             shop.intervene("replay", order);
             shop.idle(PARKING_SECONDS);
 

@@ -63,7 +63,7 @@ class JudgeTest {
 
     @Test
     void noOrderMayReadAnUnknownCharge() {
-        assertFails("P15", shop -> {
+        assertFails("charge unknown", shop -> {
             SeenOrder order = shop.placeHeldUpBy("refuse authorize");
             shop.cutPower(() -> {});
             falsify(shop, shop.ask(Clients.reading(order)), seen -> seen.setCharge("unknown"));

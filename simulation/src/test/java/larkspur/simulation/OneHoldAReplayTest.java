@@ -88,7 +88,9 @@ class OneHoldAReplayTest {
             assertThat(shop.executed().stream().skip(known)).containsOnlyOnce("authorize");
             int executed = restore(shop, copy).size();
             shop.idle(70);
-            return shop.executed().stream().skip(executed).toList();
+            List<String> done = shop.executed().stream().skip(executed).toList();
+            shop.world.providers.put(PAYMENT, "settings", "{'hold_lifetime_s':0}");
+            return done;
         });
 
         assertThat(afterRestore).doesNotContain("authorize");

@@ -47,8 +47,10 @@ class SameEndingTest {
             SeenOrder order = placeWith(shop, "tok_decline");
             shop.idle(1);
             Backups.Copy copy = shop.world.backups.take();
-            cancel(shop, order);
+            awaitStuck(shop, order);
+            shop.idle(10);
             shop.world.fleet.poison().failEvents("intake", false);
+            cancel(shop, order);
             restore(shop, copy);
 
             assertEnds(shop, order, "cancelled");
