@@ -163,7 +163,9 @@ final class RecoveredOrder {
             state.dismissed = true;
         } else {
             DeadLetters.removeIf(
-                    order, state, letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED);
+                    order,
+                    state,
+                    letter -> letter.getStep() != Step.PAYMENT || stored.charge != Charge.FAILED || wentOn);
             DeadLetters.file(order, state, Step.PAYMENT, Reason.PROVIDER_REFUSED, FOUND_LAPSED, false);
             plans.onLatest(Effect.HOLD, Action.PARK_CAPTURE);
         }
@@ -283,7 +285,7 @@ final class RecoveredOrder {
         });
     }
 
-    /** A dead letter that is still true stays, so that a preview and a job which have seen it still take it. */
+    /** A dead letter that is still true keeps its number, so that a job which has seen it still takes it. Once replayed, it is not. */
     private void park(OrderState state, Step due, Effect effect) {
         Predicate<Letter> holdsItUp = letter -> letter.getStep() == due && letter.getForward();
         DeadLetters.removeIf(order, state, holdsItUp.negate());
@@ -292,6 +294,9 @@ final class RecoveredOrder {
                 .map(Letter::getReason)
                 .findFirst()
                 .orElse(lacksHold ? Reason.HOLD_EXPIRED : Steps.unavailable(due));
+        if (wentOn) {
+            DeadLetters.removeAll(order, state);
+        }
         DeadLetters.file(order, state, due, reason, lacksHold ? Holds.EXPIRED : FOUND_STUCK, true);
         Progress.stick(order, state, reason);
         state.reason = reason;
