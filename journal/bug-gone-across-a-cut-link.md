@@ -12,5 +12,6 @@
 
 **Cost.** `gone` takes up to 3 s longer just after the node's death, or after the directory has elected a leader.
 
-**Still open.** A model tester of this fix cut the link between the live node and the directory's leader, and asked that leader. Both witnesses are then one node, and `gone` was granted in 2 of 2 runs on real processes.
-The other survivors would have to say whether they hear the node. That has not been tried, for want of time. `MembersTest.aNodeThatOnlyTheDirectorysLeaderCannotReach…` is expected to fail.
+**That was not enough.** A model tester of this fix cut the link between the live node and the directory's leader, and asked that leader. Both witnesses are then one node, and `gone` was granted in 2 of 2 runs on real processes.
+The node that takes the request now also asks for the other through every node that shares a group with it, and refuses if any of them gets an answer. Those nodes must answer anyway, so it takes no longer.
+`MembersTest.aNodeThatOnlyTheDirectorysLeaderCannotReach…` was expected to fail in 0.3.0.

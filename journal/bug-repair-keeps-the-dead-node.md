@@ -6,6 +6,7 @@
 
 **Cause,** by reading. With too few active nodes the planner fills a goal from the old target, and may keep the lost node in place of the live one that drains. The new learner's gate then waits for the lost node.
 
-**Still open.** No fix has been tried, for want of time. The planner could prefer a draining node that it hears to a lost one.
+**Fix.** While fewer than three nodes are active, the planner makes up the number from draining nodes that are heard and still hold a replica. The drain goes on once the lost node is back or a new one has joined.
+A node that has finished its drain is left alone, since its operator has been told that it may be switched off.
 
-**Test.** `MishapsTest.aDeathDuringADrainWithNoSpareNodeLeavesTheOthersReady` is expected to fail.
+**Test.** `MishapsTest.aDeathDuringADrainWithNoSpareNodeLeavesTheOthersReady` was expected to fail in 0.3.0.

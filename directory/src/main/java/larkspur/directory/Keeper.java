@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import larkspur.directory.v1.Berth;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Heartbeat;
@@ -64,6 +65,7 @@ final class Keeper implements Store.Leader {
     private final Map<Integer, List<Consumer<String>>> awaitingSilence = new HashMap<>();
 
     private Map<GroupId, List<Integer>> goals = Map.of();
+    private Set<Integer> stillDraining = Set.of();
     private boolean planIsOld = true;
     private long review;
     private long seatsChangedAt;
@@ -198,9 +200,11 @@ final class Keeper implements Store.Leader {
         review++;
         callTheRoll();
         callOnTheSilent();
-        if (planIsOld) {
+        Set<Integer> draining = findStillDraining();
+        if (planIsOld || !draining.equals(stillDraining)) {
             planIsOld = false;
-            goals = Planner.goals(atlas, shortOfDisk);
+            stillDraining = draining;
+            goals = Planner.goals(atlas, shortOfDisk, stillDraining);
             List.copyOf(atlas.berths()).forEach(berth -> aim(berth, berth.getTargetList()));
         }
         new Mover(atlas, this::isPresent, this::isOverdue, shortOfDisk)
@@ -213,6 +217,15 @@ final class Keeper implements Store.Leader {
             verdicts.clear();
         }
         loop.schedule(period(), this::review);
+    }
+
+    private Set<Integer> findStillDraining() {
+        return atlas.seats().stream()
+                .filter(seat -> seat.getState() == Seat.State.DRAINING)
+                .map(Seat::getNode)
+                .filter(node -> !isOverdue(node))
+                .filter(node -> atlas.berths().stream().anyMatch(berth -> Berths.nodesOf(berth).contains(node)))
+                .collect(Collectors.toSet());
     }
 
     private void aim(Berth berth, List<Integer> target) {

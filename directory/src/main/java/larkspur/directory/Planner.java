@@ -19,8 +19,12 @@ import larkspur.replication.GroupId;
 final class Planner {
     private Planner() {}
 
-    /** Each service is made even by itself. Then the nodes' totals are, by moves that leave each service as even as it is. */
-    static Map<GroupId, List<Integer>> goals(Atlas atlas, Set<Integer> shortOfDisk) {
+    /**
+     * Each service is made even by itself. Then the nodes' totals are, by moves that leave each service as even as it is.
+     *
+     * @param stillDraining live nodes that have yet to give up their last replica
+     */
+    static Map<GroupId, List<Integer>> goals(Atlas atlas, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
         // The directory is the cheapest to move, so it comes first.
         List<List<Berth>> services = List.copyOf(atlas.berths().stream()
                 .collect(groupingBy(Berth::getService, LinkedHashMap::new, toList()))
@@ -31,7 +35,7 @@ final class Planner {
                         berths.stream()
                                 .map(berth -> Berths.targetWithRoom(berth, shortOfDisk))
                                 .toList(),
-                        hosts(atlas, berths.getFirst().getService(), shortOfDisk),
+                        hosts(atlas, berths.getFirst().getService(), shortOfDisk, stillDraining),
                         held))
                 .toList();
         exhaust(replicas, ReplicaSpread::evenTotals);
@@ -49,9 +53,14 @@ final class Planner {
         return goals;
     }
 
-    private static List<ReplicaSpread.Host> hosts(Atlas atlas, String service, Set<Integer> shortOfDisk) {
-        return atlas.seats().stream()
-                .filter(seat -> seat.getState() == Seat.State.ACTIVE && atlas.serves(seat, service))
+    /** A drain waits while the active nodes are too few for every copy. */
+    private static List<ReplicaSpread.Host> hosts(Atlas atlas, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
+        List<Seat> serving = atlas.seats().stream().filter(seat -> atlas.serves(seat, service)).toList();
+        List<Seat> active = serving.stream().filter(seat -> seat.getState() == Seat.State.ACTIVE).toList();
+        Stream<Seat> standIns = serving.stream()
+                .filter(seat -> stillDraining.contains(seat.getNode()))
+                .limit(Math.max(0, Founding.COPIES - active.size()));
+        return Stream.concat(active.stream(), standIns)
                 .map(seat -> new ReplicaSpread.Host(
                         seat.getNode(), seat.getProfile().getZone(), !shortOfDisk.contains(seat.getNode())))
                 .toList();

@@ -191,7 +191,6 @@ class MishapsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the targets keep the lost node", withExceptions = AssertionError.class)
     void aDeathDuringADrainWithNoSpareNodeLeavesTheOthersReady() {
         Town town = new Town(1, 4, 12);
         town.awaitSettledOn(0, 1, 2, 3);

@@ -35,7 +35,7 @@ class PlannerTest {
     /** Moves everything to its goal, and returns how many replicas that copied. */
     private static long settle(Atlas atlas) {
         long copies = 0;
-        for (var goal : Planner.goals(atlas, Set.of()).entrySet()) {
+        for (var goal : Planner.goals(atlas, Set.of(), Set.of()).entrySet()) {
             Berth berth = atlas.berth(goal.getKey());
             if (!goal.getKey().equals(Directory.GROUP)) {
                 copies += goal.getValue().stream()
@@ -151,7 +151,7 @@ class PlannerTest {
     void aNodeThatIsShortOfDiskIsGivenNothing() {
         Atlas atlas = founded(3, 24);
         seat(atlas, 3, 5, Seat.State.ACTIVE, _ -> "");
-        assertThat(Planner.goals(atlas, Set.of(3)).values())
+        assertThat(Planner.goals(atlas, Set.of(3), Set.of()).values())
                 .noneMatch(nodes -> nodes.contains(3))
                 .anyMatch(nodes -> nodes.contains(4));
     }

@@ -1,5 +1,6 @@
 package larkspur.node;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,7 @@ import larkspur.directory.v1.Seat;
  * only a replica that is ready is known to be whole: its start gate has heard from all its peers, this node among them.
  */
 record GoneCheck(Atlas atlas, Reports reports, int node) {
-    /** Asks the node and its peers, and calls back with the reason to refuse, if there is one. */
+    /** Asks for the node, also through each of its peers, and for those peers. It calls back with the reason to refuse, if there is one. */
     void run(Consumer<Optional<String>> callback) {
         if (isGone(node)) {
             callback.accept(Optional.empty());
@@ -29,22 +30,29 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
         List<Berth> berths = atlas.berths().stream()
                 .filter(berth -> Berths.nodesNeededBy(berth).contains(node))
                 .toList();
-        List<Integer> asked = Stream.concat(Stream.of(node), berths.stream().flatMap(this::survivors))
-                .distinct()
-                .toList();
+        List<Integer> peers = berths.stream().flatMap(this::survivors).distinct().toList();
         Map<Integer, Optional<NodeReport>> answers = new HashMap<>();
-        asked.forEach(each -> reports.ask(each, report -> {
-            answers.put(each, report);
-            if (answers.size() == asked.size()) {
-                callback.accept(refusal(berths, answers));
+        List<Boolean> heard = new ArrayList<>();
+        Runnable judge = () -> {
+            if (answers.size() == peers.size() && heard.size() == peers.size() + 1) {
+                callback.accept(heard.contains(true) ? Optional.of(Directory.stillAnswers(node)) : refusal(berths, answers));
             }
-        }));
+        };
+        Consumer<Optional<NodeReport>> onOwnReport = report -> {
+            heard.add(report.isPresent());
+            judge.run();
+        };
+        reports.ask(node, onOwnReport);
+        for (int peer : peers) {
+            reports.askThrough(peer, node, onOwnReport);
+            reports.ask(peer, report -> {
+                answers.put(peer, report);
+                judge.run();
+            });
+        }
     }
 
     private Optional<String> refusal(List<Berth> berths, Map<Integer, Optional<NodeReport>> answers) {
-        if (answers.getOrDefault(node, Optional.empty()).isPresent()) {
-            return Optional.of(Directory.stillAnswers(node));
-        }
         return berths.stream()
                 .flatMap(berth -> survivors(berth)
                         .flatMap(other -> doubt(berth, other, answers.getOrDefault(other, Optional.empty())).stream()

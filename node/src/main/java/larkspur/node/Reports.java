@@ -51,10 +51,22 @@ final class Reports {
             callback.accept(Optional.of(own()));
             return;
         }
+        send(node, NodeMessage.newBuilder(), callback);
+    }
+
+    /** For a node that may be alive behind a cut link. */
+    void askThrough(int peer, int node, Consumer<Optional<NodeReport>> callback) {
+        if (peer == world.node()) {
+            ask(node, callback);
+        } else {
+            send(peer, NodeMessage.newBuilder().setAbout(node), callback);
+        }
+    }
+
+    private void send(int node, NodeMessage.Builder question, Consumer<Optional<NodeReport>> callback) {
         long id = world.random().nextLong();
         asked.put(id, callback);
-        world.network()
-                .send(node, Topic.NODE, NodeMessage.newBuilder().setId(id).build());
+        world.network().send(node, Topic.NODE, question.setId(id).build());
         world.loop().schedule(PATIENCE, () -> finish(id, Optional.empty()));
     }
 
@@ -62,11 +74,8 @@ final class Reports {
         if (message.hasReport()) {
             finish(message.getId(), Optional.of(NodeReport.parseFrom(message.getReport())));
         } else {
-            world.network()
-                    .send(
-                            from,
-                            Topic.NODE,
-                            message.toBuilder().setReport(own().toByteString()).build());
+            ask(message.hasAbout() ? message.getAbout() : world.node(), answer -> answer.ifPresent(report -> world.network()
+                    .send(from, Topic.NODE, message.toBuilder().setReport(report.toByteString()).build())));
         }
     }
 

@@ -45,7 +45,6 @@ class MembersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "that leader is then both witnesses", withExceptions = AssertionError.class)
     void aNodeThatOnlyTheDirectorysLeaderCannotReachIsNotDeclaredGoneThroughIt() {
         Shop.run(shop -> {
             shop.idle(10);
