@@ -20,6 +20,7 @@ tests:
       - {series: 'larkspur_feed_on{instance="c", shard="1"}', values: 1x80}
       - {series: 'larkspur_dead_letters{reason="payment_unavailable"}', values: 0x80}
       - {series: larkspur_replicas_leaderless, values: 0x78 1 0}
+      - {series: 'larkspur_oldest_pending_seconds{shard="0"}', values: 2x78 20 2}
       - {series: larkspur_groups_closed, values: 0x78 1 0}
       - {series: larkspur_fences_awaited, values: 8 8 0x78}
       - {series: larkspur_fences_lost, values: 0x80}
@@ -103,6 +104,7 @@ tests:
       - {series: 'larkspur_gate_recent_failures{provider="warehouse"}', values: 0x80}
       - {series: 'larkspur_dead_letters{reason="hold_expired"}', values: 1x80}
       - {series: 'larkspur_storage_full{shard="0"}', values: 1x80}
+      - {series: 'larkspur_oldest_pending_seconds{shard="0"}', values: 22x80}
       - {series: larkspur_fences_awaited, values: 1x80}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -111,6 +113,7 @@ tests:
           - {labels: '{alertname="LarkspurProviderFailing"}', value: 1}
           - {labels: '{alertname="LarkspurStuckOrders"}', value: 1}
           - {labels: '{alertname="LarkspurStorageFull"}', value: 1}
+          - {labels: '{alertname="LarkspurOrderWaiting"}', value: 1}
           - {labels: '{alertname="LarkspurFenceAwaited"}', value: 1}
 
   - name: a job under another name

@@ -38,6 +38,14 @@ groups:
           summary: "{{ $value | humanize }} orders are unfinished"
           runbook: docs/runbook.md#slow-settling
 
+      - alert: LarkspurOrderWaiting
+        expr: max(larkspur_oldest_pending_seconds) > 15
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "An order has been pending for {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#slow-settling
+
       - alert: LarkspurBacklogFilling
         expr: sum(larkspur_backlog_orders) / (sum(larkspur_backlog_limit) > 0) > 0.5
         labels: {severity: page}

@@ -111,6 +111,20 @@ test("an order that was cancelled leaves the preview, and a replay of it says th
   assert.equal((await cluster.ask("/v1/actions?limit=1")).actions[0].verb, "cancel");
 });
 
+test("the overview warns of an order that slow providers have kept waiting", async () => {
+  const page = await openConsole(browser, cluster, 0, DESKTOP);
+  const setLatency = (name, latency_ms) =>
+    fetch(`${cluster.file[`${name}_url`]}/sim/settings`, { method: "PUT", body: JSON.stringify({ latency_ms }) });
+  const [slow, prompt] = [8000, 0].map((ms) => ({ p50: ms, p99: ms }));
+  await setLatency("payment", { authorize: slow });
+  await setLatency("warehouse", { reserve: slow, book: slow });
+  await cluster.place("waiting");
+  await sees(page, "The oldest pending order has waited");
+  await setLatency("payment", { authorize: prompt });
+  await setLatency("warehouse", { reserve: prompt, book: prompt });
+  await until(async () => (await cluster.status()).oldest_pending_ms === 0);
+});
+
 test("an order whose capture was dismissed says so, and offers no action", async () => {
   const page = await openConsole(browser, cluster, 0, DESKTOP);
   const placed = await cluster.place("dismissed");

@@ -30,6 +30,7 @@ final class Census {
     private final Map<String, Long> backlog = new HashMap<>();
     private final FeedSum feed = new FeedSum();
     private Shards.@Nullable Heard shardsHeard;
+    private long oldestPendingMillis;
     private boolean nodesEnded;
     private boolean shardsEnded;
 
@@ -52,6 +53,7 @@ final class Census {
                     _ -> request,
                     (_, reply) -> {
                         add(reply.getBacklog());
+                        oldestPendingMillis = Math.max(oldestPendingMillis, reply.getOldestPendingMillis());
                         feed.add(reply.getFeedBacklog());
                     },
                     heard -> {
@@ -107,6 +109,7 @@ final class Census {
         Json.text(json, "next_cursor", next < map.nodes().size() ? Integer.toString(next) : "");
         if (shardsHeard != null) {
             Json.object(json, "backlog", shardsHeard, this::writeBacklog);
+            json.writeNumberProperty("oldest_pending_ms", oldestPendingMillis);
             Json.object(json, "feed", feed, FeedSum::write);
             map.writeMoves(json);
         }

@@ -16,6 +16,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(name = "status", description = "Show the nodes, the providers, the backlog and any moves.")
 final class StatusCommand implements Callable<Integer> {
+    /** A healthy order settles in about a second. */
+    private static final int LONG_WAIT_SECONDS = 15;
+
     private static final int MOST_NODES_SHOWN = 50;
 
     @Mixin
@@ -101,6 +104,10 @@ final class StatusCommand implements Callable<Integer> {
         out.printf(
                 "Backlog: %s moving and %s stuck, with a limit of %s; %s finishing a capture or an undo%n",
                 count.apply("moving"), count.apply("stuck"), count.apply("limit"), count.apply("finishing"));
+        long waitedSeconds = cluster.path("oldest_pending_ms").asLong(0) / 1000;
+        if (waitedSeconds >= LONG_WAIT_SECONDS) {
+            out.printf("The oldest pending order has waited %,d s.%n", waitedSeconds);
+        }
         if (sums.path("limit").asLong(0) > sums.path("configured_limit").asLong(Long.MAX_VALUE)) {
             out.printf("The limit is being lowered to %s, as the backlog allows.%n", count.apply("configured_limit"));
         }

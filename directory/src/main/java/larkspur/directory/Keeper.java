@@ -224,7 +224,8 @@ final class Keeper implements Store.Leader {
                 .filter(seat -> seat.getState() == Seat.State.DRAINING)
                 .map(Seat::getNode)
                 .filter(node -> !isOverdue(node))
-                .filter(node -> atlas.berths().stream().anyMatch(berth -> Berths.nodesOf(berth).contains(node)))
+                .filter(node -> atlas.berths().stream()
+                        .anyMatch(berth -> Berths.nodesOf(berth).contains(node)))
                 .collect(Collectors.toSet());
     }
 

@@ -54,9 +54,14 @@ final class Planner {
     }
 
     /** A drain waits while the active nodes are too few for every copy. */
-    private static List<ReplicaSpread.Host> hosts(Atlas atlas, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
-        List<Seat> serving = atlas.seats().stream().filter(seat -> atlas.serves(seat, service)).toList();
-        List<Seat> active = serving.stream().filter(seat -> seat.getState() == Seat.State.ACTIVE).toList();
+    private static List<ReplicaSpread.Host> hosts(
+            Atlas atlas, String service, Set<Integer> shortOfDisk, Set<Integer> stillDraining) {
+        List<Seat> serving = atlas.seats().stream()
+                .filter(seat -> atlas.serves(seat, service))
+                .toList();
+        List<Seat> active = serving.stream()
+                .filter(seat -> seat.getState() == Seat.State.ACTIVE)
+                .toList();
         Stream<Seat> standIns = serving.stream()
                 .filter(seat -> stillDraining.contains(seat.getNode()))
                 .limit(Math.max(0, Founding.COPIES - active.size()));

@@ -30,12 +30,14 @@ record GoneCheck(Atlas atlas, Reports reports, int node) {
         List<Berth> berths = atlas.berths().stream()
                 .filter(berth -> Berths.nodesNeededBy(berth).contains(node))
                 .toList();
-        List<Integer> peers = berths.stream().flatMap(this::survivors).distinct().toList();
+        List<Integer> peers =
+                berths.stream().flatMap(this::survivors).distinct().toList();
         Map<Integer, Optional<NodeReport>> answers = new HashMap<>();
         List<Boolean> heard = new ArrayList<>();
         Runnable judge = () -> {
             if (answers.size() == peers.size() && heard.size() == peers.size() + 1) {
-                callback.accept(heard.contains(true) ? Optional.of(Directory.stillAnswers(node)) : refusal(berths, answers));
+                callback.accept(
+                        heard.contains(true) ? Optional.of(Directory.stillAnswers(node)) : refusal(berths, answers));
             }
         };
         Consumer<Optional<NodeReport>> onOwnReport = report -> {

@@ -92,6 +92,7 @@ final class NodeMetrics {
             if (leading) {
                 ask(shard, READ_BACKLOG, reply -> {
                     show(tags, reply.getBacklog());
+                    set("oldest.pending.seconds", tags, reply.getOldestPendingMillis() / 1e3);
                     show(tags, reply.getFeedBacklog());
                 });
                 ask(shard, COUNT_DEAD_LETTERS, reply -> show(tags, reply.getCauses()));

@@ -74,8 +74,15 @@ final class Reports {
         if (message.hasReport()) {
             finish(message.getId(), Optional.of(NodeReport.parseFrom(message.getReport())));
         } else {
-            ask(message.hasAbout() ? message.getAbout() : world.node(), answer -> answer.ifPresent(report -> world.network()
-                    .send(from, Topic.NODE, message.toBuilder().setReport(report.toByteString()).build())));
+            ask(
+                    message.hasAbout() ? message.getAbout() : world.node(),
+                    answer -> answer.ifPresent(report -> world.network()
+                            .send(
+                                    from,
+                                    Topic.NODE,
+                                    message.toBuilder()
+                                            .setReport(report.toByteString())
+                                            .build())));
         }
     }
 

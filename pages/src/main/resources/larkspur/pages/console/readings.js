@@ -6,6 +6,8 @@ export const SPAN_S = 300;
 const FAILING_SHARE = 0.01;
 /** A healthy order settles in about a second, and a failed call's first retries come well within this time. */
 const STALLED_AFTER_S = 20;
+/** The bound of the alert LarkspurOrderWaiting. */
+const LONG_WAIT_MS = 15_000;
 /** The backlog of a healthy shop is a second's orders. These are the bounds of the alert LarkspurSlowSettling. */
 const BEHIND = { orders: 100, seconds: 10 };
 
@@ -140,6 +142,10 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
   const share = (backlog.moving + (outage ? backlog.stuck : 0)) / backlog.limit;
   const closedGroups = cluster.nodes.flatMap((node) => node.closed_shards ?? []);
   const unanswered = backlog.unanswered_shards.filter((shard) => !closedGroups.some((group) => group.shard === shard));
+  const throttled = Object.keys(PROVIDERS)
+    .filter((name) => provider(cluster, name).limited > 0)
+    .map((name) => `${PROVIDERS[name]} takes only so many calls.`)
+    .join(" ");
   const found = [];
   const raise = (condition, tone, headline, detail, view) => condition && found.push({ tone, headline, detail, view });
 
@@ -214,10 +220,14 @@ export function alarms(cluster, stalledSeconds = 0, settledPerSecond = null) {
     stalledSeconds < STALLED_AFTER_S && unfinished > BEHIND.orders + BEHIND.seconds * (settledPerSecond ?? Infinity),
     "warn",
     `Orders are piling up: ${number(unfinished)} are unfinished, and ${number(settledPerSecond)} settle each second.`,
-    Object.keys(PROVIDERS)
-      .filter((name) => provider(cluster, name).limited > 0)
-      .map((name) => `${PROVIDERS[name]} takes only so many calls.`)
-      .join(" "),
+    throttled,
+  );
+  raise(
+    cluster.oldest_pending_ms >= LONG_WAIT_MS,
+    "warn",
+    `The oldest pending order has waited ${number(Math.floor(cluster.oldest_pending_ms / 1000))} s.`,
+    throttled || "A provider is down or slow, or fails some orders.",
+    "nodes",
   );
   raise(
     feed.lag_ms > 60_000,

@@ -18,6 +18,7 @@ import larkspur.intake.archive.Chores;
 import larkspur.intake.archive.LateNews;
 import larkspur.intake.backlog.Backlogs;
 import larkspur.intake.backlog.Loans;
+import larkspur.intake.backlog.PendingAges;
 import larkspur.intake.feed.FeedMode;
 import larkspur.intake.feed.FeedOutbox;
 import larkspur.intake.operator.ActionLog;
@@ -164,6 +165,7 @@ public final class Intake implements Answerer<Request, Reply> {
         store.attempt(tx -> {
             storefront.turnFeed(tx);
             backlogs.handBack(tx);
+            PendingAges.formCohort(tx);
             loans.shortage(tx).ifPresent(onShortage);
             return true;
         });
@@ -199,6 +201,7 @@ public final class Intake implements Answerer<Request, Reply> {
                         .setBacklog(storefront
                                 .withRefusals(tx, backlogs.report(tx))
                                 .setDeadLetters(DeadLetters.count(tx, DeadLetterFilter.getDefaultInstance())))
+                        .setOldestPendingMillis(PendingAges.oldestMillis(tx))
                         .setFeedBacklog(FeedOutbox.backlog(tx));
             case TAKE_COUNTS -> Reply.newBuilder().setCounts(Backlogs.takeUncounted(tx, request.getTakeCounts()));
             case READ_FEED -> {

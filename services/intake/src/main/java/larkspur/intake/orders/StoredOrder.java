@@ -184,7 +184,7 @@ public final class StoredOrder {
         if (state.feedEvents > 0) {
             Milestones.between(before, state).forEach(this::announce);
         }
-        Backlogs.recount(tx, tally, state.tally());
+        Backlogs.recount(tx, subject, tally, state.tally());
         write();
     }
 
