@@ -36,11 +36,13 @@ import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
 import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 
+@Isolated // Some tests read the log, which all share.
 class HttpProviderTest {
     private static final Origin ORIGIN = new Origin("caller", "position");
     private static final Basket BASKET = Basket.newBuilder()
