@@ -46,6 +46,10 @@ Three nodes and both simulators shared three cores, with 24 shards. Each row is 
 All three nodes were then killed and started again, and the providers came back. The single cancellation took effect after 2.2 s, and the job finished with 2,002 done after
 6.7 s. All holds were released within 19.4 s. The dismissed order's replay changed nothing, and no capture was sent for it.
 
+The same restore was played on 0.3.0 and on this design: the nodes were copied, a dismissal and a cancellation were made with the providers up and two more with both down, the copy
+was put back, and all four orders were replayed. Release 0.3.0 answered all four decisions with 202, and then charged the two that it had answered in the outage. Now those two get 503,
+so their operator knows that they don't stand yet, and the two that were answered are not charged. In an upgrade from 0.3.0 with nine orders, five of which had just read `charge: unknown`, no version fell.
+
 ## What went with the guessing
 
 With notes and fences a cold start is either plain or closed, so no rule needs to ask whether the providers are ahead of it. The change added 1,092 lines to the services and events
@@ -62,12 +66,15 @@ home:
 `OldOrders` and `StepLayout` read the earlier formats. Only rows of 0.1.0 had been kept as a test, and that release had no slots. `StoredFormatsTest` now also opens shards that 0.2.0
 and 0.3.0 wrote with calls in flight.
 
-## Wrong guesses
+## A wrong guess
 
-- The first version let a real `unbook` go with the warehouse's fence alone, since its order has ended. But a copy can hold a rejection that the true cluster dropped, and then went on to
-  confirm. So an `unbook` needs both fences, as the booking does.
-- A new payment token first worked only for orders whose row said that they were confirmed. The rows that need one are those of 0.2.0, which don't say so.
-- Keeping a later release's fields by copying all unknown ones would also have kept the retired fields of 0.3.0 in millions of rows. Reserved numbers are dropped.
+The first version let a real `unbook` go with the warehouse's fence alone, since its order has ended. But a copy can hold a rejection that the true cluster dropped, and then went on to
+confirm. So an `unbook` needs both fences, as the booking does.
+
+## What it costs
+
+A decision now needs a provider, where it needed only the shard. It also needs intake to handle the note's event. A bug that makes intake throw on every event of an order therefore holds
+up that order's cancellation until the bug is mended, where 0.3.0 could cancel it.
 
 ## Room for more wishes
 
