@@ -54,11 +54,14 @@ final class RecoverCommand implements Callable<Integer> {
         boolean needed = new FenceStatus(StatusCommand.read(api)).needsRecovery();
         RecoveryProgress after = follow(api, needed);
         RecoveryOutcome outcome = new RecoveryOutcome(firstSeen, after);
-        operator.print(outcome.json(), outcome::print);
-        if (after.isDone() || (!needed && after.isOnlyChecking())) {
-            return ExitCode.OK;
+        boolean nothingToDo = !needed && outcome.recovered().isEmpty() && after.isOnlyChecking();
+        operator.print(outcome.json(), out -> outcome.print(out, nothingToDo));
+        if (!nothingToDo) {
+            after.whatIsLeft().ifPresent(left -> {
+                throw new Failure(left);
+            });
         }
-        throw new Failure(after.whatIsLeft());
+        return ExitCode.OK;
     }
 
     private RecoveryProgress note(JsonNode answer) {

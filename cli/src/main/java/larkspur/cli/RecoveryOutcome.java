@@ -23,7 +23,7 @@ record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after)
         return json.setAll((ObjectNode) after.json());
     }
 
-    void print(PrintWriter out) {
+    void print(PrintWriter out, boolean nothingToDo) {
         List<JsonNode> recovered = recovered();
         if (!recovered.isEmpty()) {
             out.printf(
@@ -40,23 +40,18 @@ record RecoveryOutcome(Map<Integer, JsonNode> firstSeen, RecoveryProgress after)
                     found("rejected"),
                     found("cancelled"),
                     found("lost"));
-        } else if (after.isDone()) {
-            out.println("No shard is closed, so nothing was changed.");
+        } else if (nothingToDo) {
+            out.println("No shard is closed, so nothing was changed."
+                    + (after.isDone() ? "" : " A provider has not shown its fences yet, and the nodes keep asking."));
         }
         if (recovered.stream()
                 .anyMatch(shard -> shard.at("/findings/forgot_lost_orders").asBoolean())) {
             out.println(
                     "A provider had deleted calls, so more orders may be lost. Look for them in the providers' own records.");
         }
-        long undecided = RecoveryProgress.sum(after.shards().stream().filter(RecoveryProgress::isOpen), "/undecided");
-        if (undecided > 0) {
-            out.printf(
-                    "Orders that wait for a provider's answer in open shards: %,d. The nodes keep asking.%n",
-                    undecided);
-        }
     }
 
-    private List<JsonNode> recovered() {
+    List<JsonNode> recovered() {
         return after.shards().stream()
                 .filter(RecoveryProgress::isOpen)
                 .filter(shard -> {

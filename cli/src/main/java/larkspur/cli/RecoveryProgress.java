@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -68,12 +69,29 @@ record RecoveryProgress(JsonNode json) {
                         wait);
     }
 
-    /** For a recovery that is not done: the first thing in its way, and what to do about that. */
-    String whatIsLeft() {
+    /** The first thing that is still in the way, and what to do about it. */
+    Optional<String> whatIsLeft() {
         if (!allAnswered()) {
-            return "these shards don't answer: %s. Start their nodes, and run this again"
-                    .formatted(Table.few(json.path("unanswered_shards").valueStream()));
+            return Optional.of("these shards don't answer: %s. Start their nodes, and run this again"
+                    .formatted(Table.few(json.path("unanswered_shards").valueStream())));
         }
+        return isDone() ? undecidedOrders() : Optional.of(unopenedShards());
+    }
+
+    /** A shard opens even if a provider's answers about some orders can't be used. */
+    private Optional<String> undecidedOrders() {
+        List<JsonNode> waiting = shards().stream()
+                .filter(shard ->
+                        phase(shard).equals("open") && shard.path("undecided").asLong() > 0)
+                .toList();
+        return waiting.stream()
+                .findFirst()
+                .map(first ->
+                        "every shard is open, but %,d orders answer 503 until a provider's look-up for them can be used: %s. The nodes keep asking"
+                                .formatted(sum(waiting.stream(), "/undecided"), Table.text(first.path("reason"))));
+    }
+
+    private String unopenedShards() {
         JsonNode first = unfinished().findFirst().orElseThrow();
         String advice = switch (phase(first)) {
             case "needs_take_over" -> "Stop that cluster and run this again, or add --take-over to shut it out";

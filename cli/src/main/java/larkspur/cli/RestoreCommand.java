@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import larkspur.node.DataFolder;
+import larkspur.platform.StorageFailure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -77,9 +78,13 @@ final class RestoreCommand implements Callable<Integer> {
             throw new Failure(
                     given + " holds no node's data. Copy the backup there first, and mount any disks below it");
         }
-        // One mark closes every shard, so none is made unless all can be.
-        copies.forEach(DataFolder::requireUnused);
-        copies.forEach(DataFolder::markRestored);
+        try {
+            // One mark closes every shard, so none is made unless all can be.
+            copies.forEach(DataFolder::requireUnused);
+            copies.forEach(DataFolder::markRestored);
+        } catch (StorageFailure e) {
+            throw new Failure(String.valueOf(e.getMessage()), e);
+        }
         PrintWriter out = spec.commandLine().getOut();
         if (json) {
             out.println(Json.MAPPER.writeValueAsString(

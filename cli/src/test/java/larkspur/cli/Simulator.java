@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
+import larkspur.transport.Trust;
 import tools.jackson.databind.JsonNode;
 
 /** A running simulator's controls and ledger. */
@@ -19,6 +22,17 @@ record Simulator(URI url) {
 
     void setStock(String sku, int units) throws IOException, InterruptedException {
         Api.put(url.resolve("/sim/stock/" + sku), "{\"units\": " + units + "}");
+    }
+
+    /** Makes it lose its {@code fences} or its {@code positions}. */
+    void lose(String what) throws IOException, InterruptedException {
+        HttpRequest request =
+                HttpRequest.newBuilder(url.resolve("/sim/" + what)).DELETE().build();
+        Storefront.body(Trust.SYSTEM.blockingClient().send(request, BodyHandlers.ofString()), 200);
+    }
+
+    JsonNode stats() throws IOException {
+        return Json.MAPPER.readTree(get("/sim/stats"));
     }
 
     int stock(String sku) throws IOException {

@@ -2,9 +2,11 @@ package larkspur.simulators;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ final class Callers {
 
     private final Books books;
     private final Map<String, Row> rows = new HashMap<>();
+
+    /** The callers whose highest position has risen since their row was stored. Many calls share a position. */
+    private final Set<String> unstored = new HashSet<>();
 
     Callers(Books books) {
         this.books = books;
@@ -53,6 +58,7 @@ final class Callers {
         }
         if (stamp.position().compareTo(row.highest) > 0) {
             rows.put(row.caller, new Row(row.caller, row.fence, stamp.position(), row.deletedUpTo));
+            unstored.add(row.caller);
         }
         return null;
     }
@@ -62,7 +68,10 @@ final class Callers {
      * three, as if the call had never arrived.
      */
     void store(Arrival arrival, long seq) {
-        books.putCaller(get(Objects.requireNonNull(arrival.request().stamp()).caller()));
+        String caller = Objects.requireNonNull(arrival.request().stamp()).caller();
+        if (unstored.remove(caller)) {
+            books.putCaller(get(caller));
+        }
         books.putPosition(arrival, seq);
     }
 

@@ -1,0 +1,97 @@
+package larkspur.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The command against a node of one shard, which gives a script's reports in turn and then repeats the last. */
+class RecoverCommandTest {
+    private static final String SILENT = "{'shards': [], 'unanswered_shards': [0]}";
+    private static final String CLOSED = report("closed", 1, 0);
+    private static final String CHECKING = report("checking", 1, 0);
+
+    private final List<String> starts = new CopyOnWriteArrayList<>();
+
+    @Test
+    void anEarlierRecoverysFindingsAreNotReportedAgain() throws IOException {
+        Run run = recover(List.of(report("open", 1, 0), CHECKING, report("open", 1, 0)), "--json");
+
+        assertThat(run.succeeded().json().path("recovered_shards")).isEmpty();
+        assertThat(run.json().path("lost").asInt()).isZero();
+    }
+
+    @Test
+    void aShardThatMissedTheStartOrWasRestartedIsStartedAgain() throws IOException {
+        Run run = recover(
+                List.of(SILENT, SILENT, CLOSED, CHECKING, CLOSED, CHECKING, report("open", 2, 0)),
+                "--take-over",
+                "--json");
+
+        assertThat(run.succeeded().json().path("lost").asInt()).isEqualTo(5);
+        assertThat(starts).hasSize(3).allMatch(body -> body.contains("\"take_over\":true"));
+    }
+
+    @Test
+    void aShardThatNeedsAnOptionFailsTheCommandAndNamesIt() throws IOException {
+        Run run = recover(List.of(CLOSED, CHECKING, report("needs_take_over", 1, 0)));
+
+        run.failedWith("shard 0", "the cause", "add --take-over");
+        assertThat(starts).hasSize(1);
+    }
+
+    @Test
+    void ordersThatAreLeftUndecidedFailTheCommand() throws IOException {
+        Run run = recover(List.of(CLOSED, CHECKING, report("open", 2, 3)));
+
+        run.failedWith("3 orders answer 503", "the cause");
+        assertThat(run.out()).contains("Recovered and opened 1");
+    }
+
+    private static String report(String phase, int timeline, int undecided) {
+        return "{'shards': [{'shard': 0, 'phase': '%s', 'reason': 'the cause', 'timeline': %d, 'undecided': %d, 'findings': {'lost': 5}}], 'unanswered_shards': []}"
+                .formatted(phase, timeline, undecided);
+    }
+
+    private Run recover(List<String> script, String... options) throws IOException {
+        Deque<String> reports = new ArrayDeque<>(script);
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        node.createContext("/", exchange -> {
+            if (exchange.getRequestMethod().equals("POST")) {
+                starts.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            }
+            String body = exchange.getRequestURI().getPath().equals("/v1/cluster")
+                    ? "{'nodes': []}"
+                    : reports.size() > 1 ? reports.remove() : reports.element();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
+            exchange.close();
+        });
+        node.start();
+        try {
+            StringWriter out = new StringWriter();
+            StringWriter err = new StringWriter();
+            String url = "--url=127.0.0.1:" + node.getAddress().getPort();
+            int code = Larkspur.commandLine(Map.of())
+                    .setOut(new PrintWriter(out, true))
+                    .setErr(new PrintWriter(err, true))
+                    .execute(Stream.concat(Stream.of("recover", url, "--operator-key=key"), Stream.of(options))
+                            .toArray(String[]::new));
+            return new Run(code, out.toString(), err.toString());
+        } finally {
+            node.stop(0);
+        }
+    }
+}
