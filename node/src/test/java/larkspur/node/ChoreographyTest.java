@@ -105,6 +105,7 @@ class ChoreographyTest {
             assertThat(backlog())
                     .isEqualTo(Backlog.newBuilder()
                             .setLimit(10)
+                            .setConfiguredLimit(10)
                             .setAccepted(1)
                             .setSettled(1)
                             .build());

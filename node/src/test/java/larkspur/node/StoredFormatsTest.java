@@ -200,6 +200,7 @@ class StoredFormatsTest {
         assertThat(node.ask(Request.newBuilder().setReadBacklog(true)).getBacklog())
                 .isEqualTo(Backlog.newBuilder()
                         .setLimit(8)
+                        .setConfiguredLimit(8)
                         .setAccepted(13)
                         .setSettled(13)
                         .build());

@@ -192,7 +192,11 @@ final class Providers {
                     request.method(), request.target(), request.headers(), body.getBytes(StandardCharsets.UTF_8));
         }
         return invalidPaths.contains(request.path()) || (losingKeys.contains(provider) && dice.chance(0.5))
-                ? HttpRequest.of(request.method(), request.target(), withoutKey(request.headers()), request.body())
+                ? HttpRequest.of(
+                        request.method(),
+                        request.target(),
+                        without("idempotency-key", request.headers()),
+                        request.body())
                 : request;
     }
 
@@ -244,10 +248,10 @@ final class Providers {
         return new Wire.Server(simulation.loop(), simulator, () -> true, this::dated);
     }
 
-    private static Headers withoutKey(Headers headers) {
+    static Headers without(String name, Headers headers) {
         Headers kept = Headers.NONE;
         for (int index = 0; index < headers.size(); index++) {
-            if (!headers.name(index).equals("idempotency-key")) {
+            if (!headers.name(index).equals(name)) {
                 kept = kept.with(headers.name(index), headers.value(index));
             }
         }

@@ -220,8 +220,7 @@ class HoldExpiryTest {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
                 return (request, timeout, callback) -> {
-                    String key = request.headers().get("idempotency-key");
-                    Headers rest = key == null ? request.headers() : Headers.of("idempotency-key", key);
+                    Headers rest = Providers.without("execute-before", request.headers());
                     client.send(
                             HttpRequest.of(request.method(), request.target(), rest, request.body()),
                             timeout,

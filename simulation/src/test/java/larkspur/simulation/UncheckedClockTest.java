@@ -24,7 +24,7 @@ class UncheckedClockTest {
             return (request, timeout, callback) -> {
                 Headers headers = request.headers().get("execute-before") == null
                         ? request.headers()
-                        : Headers.of("idempotency-key", request.headers().get("idempotency-key"))
+                        : Providers.without("execute-before", request.headers())
                                 .with("execute-before", Story.START.toString());
                 client.send(
                         HttpRequest.of(request.method(), request.target(), headers, request.body()), timeout, callback);
@@ -91,8 +91,7 @@ class UncheckedClockTest {
             @Override
             public HttpClient providerClient(HttpClient client, Loop loop) {
                 return (request, timeout, callback) -> {
-                    String key = request.headers().get("idempotency-key");
-                    Headers rest = key == null ? request.headers() : Headers.of("idempotency-key", key);
+                    Headers rest = Providers.without("execute-before", request.headers());
                     client.send(
                             HttpRequest.of(request.method(), request.target(), rest, request.body()),
                             timeout,
