@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 record Frame(int type, byte[] payload) {
     /**
      * Raise it whenever a node could not understand a message or a log entry of the release before. Such nodes then refuse each
-     * other at the first frame, before either has been sent anything that would halt it. Release 0.1.0 speaks version 1,
-     * and 0.2.0 version 2.
+     * other at the first frame, before either has been sent anything that would halt it. Releases 0.1.0 to 0.3.0
+     * speak versions 1 to 3.
      */
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     static final int MAX_PAYLOAD_BYTES = Network.MOST_MESSAGE_BYTES;
 

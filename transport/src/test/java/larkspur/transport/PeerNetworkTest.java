@@ -255,8 +255,8 @@ class PeerNetworkTest {
         assertRefused(frame, "wrong checksum");
         frame[3] = 1;
         assertRefused(frame, "a frame of over 65536 bytes");
-        frame[1] = 4;
-        assertRefused(frame, "it runs a later release (protocol version 4, and this node version 3)");
+        frame[1] = 5;
+        assertRefused(frame, "it runs a later release (protocol version 5, and this node version 4)");
         assertThat(heard).isEmpty();
     }
 
@@ -266,12 +266,12 @@ class PeerNetworkTest {
             addresses = List.of(addresses.getFirst(), address(earlier));
             send(start(0), 1, "an entry that it could not apply");
             try (Socket socket = earlier.accept()) {
-                assertThat(socket.getInputStream().readNBytes(2)).containsExactly('L', 3);
+                assertThat(socket.getInputStream().readNBytes(2)).containsExactly('L', 4);
                 byte[] hello =
                         Frame.encode(Frame.HELLO, new Credentials(1, NOON, "three nodes", null, "secret").newHello());
-                hello[1] = 2;
+                hello[1] = 3;
                 socket.getOutputStream().write(hello);
-                awaitLog("Refused node 1: it runs an earlier release (protocol version 2, and this node version 3)."
+                awaitLog("Refused node 1: it runs an earlier release (protocol version 3, and this node version 4)."
                         + " The two can't work together: stop all nodes, and upgrade them together");
             }
         }

@@ -23,10 +23,10 @@ import larkspur.saga.v1.StoreHeader;
 public final class Header {
     private static final Table<StoreHeader> HEADER = new Table<>('H', StoreHeader.getDefaultInstance());
 
-    /** A store of format 3 has no slots, and one of format 4 has slots and rows with fewer fields. */
+    /** A store of format 3 has no slots, one of format 4 has slots and rows with fewer fields, and one of format 5 has no fence. */
     private static final int OLDEST_FORMAT = 3;
 
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
 
     private final Loop loop;
     private final Rows rows;
