@@ -43,6 +43,9 @@ for plain inserts. One that updates a shared row for the highest position made a
 | How long shoppers wait | Always 3 s; until each region has answered or failed once | The second. A refused connection ends the wait at once. A request waits 2 s at most, since its node gives it up after 3 s |
 | How groups of one shard compare marks | Probes on each stream, as before; one statement after a cold start | The statement. Each group judges only itself, against numbers that the others have committed, so no message can be too old. It compares the last batch from before the cold start, because new orders may pass the subscriber's mark first |
 
+At first such a group also sent no event until all the others had their fences. A power cut while one provider was down then stopped the whole shard: no order got stuck, and none could be cancelled. Once the marks agree,
+the groups are in a state that one group could be in, so now only the calls that need both fences wait. The simulation also showed that the outage clock counted the time for which a group was closed or paused. It now stands still then.
+
 The wait for a fence and the gate are kept apart on purpose. The gate belongs to the node, and one shard's missing fence says nothing of another's.
 
 ## What went, and what stayed

@@ -181,6 +181,9 @@ final class ServiceRuntime implements ServiceStore.Outputs {
         if (recovery != null) {
             recovery.upkeep();
         }
+        if (dispatcher != null && !store.fence().isWorking()) {
+            dispatcher.standStill();
+        }
         boolean busy = store.fence().isWorking() && work();
         // On a common beat, so that an idle node wakes once for all its stores.
         Loop loop = store.world().loop();

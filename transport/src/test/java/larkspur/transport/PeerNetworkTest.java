@@ -311,7 +311,7 @@ class PeerNetworkTest {
     @Test
     void keepsItsWireFormat() {
         assertThat(HexFormat.of().formatHex(Frame.encode(Topic.SAGA.number, StringValue.of("hi"))))
-                .isEqualTo("4c030200000004" + "37e01517" + "0a026869");
+                .isEqualTo("4c040200000004" + "37e01517" + "0a026869");
     }
 
     private void assertRefused(byte[] bytes, String why) throws IOException {

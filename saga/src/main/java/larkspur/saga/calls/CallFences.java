@@ -1,43 +1,28 @@
 package larkspur.saga.calls;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import larkspur.rules.Call;
 import larkspur.rules.Fence;
+import larkspur.saga.fence.FenceWait;
 import larkspur.saga.fence.GroupFence;
 import larkspur.saga.fence.Origin;
-import larkspur.saga.fence.RegionFence;
 import larkspur.saga.transactions.ProviderTime;
 import larkspur.saga.transactions.ServiceStore;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Says which of one service's calls may leave. A call needs the fence at its own region. Each provider witnesses only what it has
- * heard, so a call that {@linkplain Call#needsBothFences says so} also needs the fence at its subject's region of the other provider.
+ * heard, so a call that {@linkplain Call#needsBothFences says so} also needs the fence at its subject's region of the other provider,
+ * and those of the shard's other groups.
  */
 final class CallFences {
     /**
-     * Regions without whose fences no call of an operation may leave.
+     * A fence without which no call of an operation may leave.
      *
-     * @param elsewhere whether they are the other provider's
+     * @param elsewhere whether it is the other provider's
      */
-    record Obstacle(List<RegionFence> regions, boolean elsewhere) {
-        Duration awaitedFor() {
-            return regions.stream()
-                    .map(RegionFence::awaitedFor)
-                    .min(Duration::compareTo)
-                    .orElseThrow();
-        }
-
-        Optional<Duration> lastFailed() {
-            return regions.getFirst().lastFailed();
-        }
-
-        String error() {
-            return regions.getFirst().error();
-        }
-    }
+    record Obstacle(FenceWait waiting, boolean elsewhere) {}
 
     private final GroupFence group;
     private final ProviderTime time;
@@ -76,13 +61,17 @@ final class CallFences {
             return null;
         }
         if (own.holdsNone()) {
-            return new Obstacle(own.regions(), false);
+            return new Obstacle(own.shortestWait(), false);
         }
-        return others.stream()
-                .filter(other -> operation.needsBothFences() && other.holdsNone())
+        if (!operation.needsBothFences()) {
+            return null;
+        }
+        FenceWait elsewhere = others.stream()
+                .filter(ProviderFences::holdsNone)
                 .findFirst()
-                .map(other -> new Obstacle(other.regions(), true))
-                .orElse(null);
+                .map(ProviderFences::shortestWait)
+                .orElseGet(group::waitForSiblings);
+        return elsewhere == null ? null : new Obstacle(elsewhere, true);
     }
 
     /** Why the task's next request must not leave, or null if it may. It then fails as if the silent provider had been called. */
@@ -99,6 +88,10 @@ final class CallFences {
                 if (task.call.needsBothFences() && !other.of(task.subject).isHeld()) {
                     return new Outcome.Failed(other.of(task.subject).error(), true);
                 }
+            }
+            FenceWait siblings = group.waitForSiblings();
+            if (task.call.needsBothFences() && siblings != null) {
+                return new Outcome.Failed(siblings.error(), true);
             }
         }
         return task.call.deadline() != 0 && !task.call.inDoubt() && !time.isChecked(task.subject.key())

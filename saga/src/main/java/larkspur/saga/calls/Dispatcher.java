@@ -173,6 +173,11 @@ public final class Dispatcher {
         return !dropped.isEmpty();
     }
 
+    /** Takes the place of {@link #upkeep} while the group is not working. */
+    public void standStill() {
+        outage.standStill();
+    }
+
     public void deposed() {
         List<Long> awaited = new ArrayList<>();
         for (Slot.Pin pin : store.slots().pinsOf(store.number())) {

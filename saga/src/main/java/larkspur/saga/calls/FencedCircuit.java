@@ -35,13 +35,13 @@ record FencedCircuit(Gate.Circuit gate, CallFences fences, Call.Operation operat
     @Override
     public boolean isDown() {
         CallFences.Obstacle obstacle = fences.obstacleTo(operation);
-        return gate.isDown() || (obstacle != null && obstacle.awaitedFor().compareTo(Gate.DOWN_AFTER) >= 0);
+        return gate.isDown() || (obstacle != null && obstacle.waiting().length().compareTo(Gate.DOWN_AFTER) >= 0);
     }
 
     @Override
     public Duration heldFor() {
         CallFences.Obstacle obstacle = fences.obstacleTo(operation);
-        return obstacle == null ? gate.heldFor() : obstacle.awaitedFor();
+        return obstacle == null ? gate.heldFor() : obstacle.waiting().length();
     }
 
     @Override
@@ -52,7 +52,7 @@ record FencedCircuit(Gate.Circuit gate, CallFences fences, Call.Operation operat
     @Override
     public Optional<Duration> lastFoundHopeless() {
         CallFences.Obstacle obstacle = fences.obstacleTo(operation);
-        return obstacle == null ? gate.lastFoundHopeless() : obstacle.lastFailed();
+        return obstacle == null ? gate.lastFoundHopeless() : obstacle.waiting().lastFailed();
     }
 
     /** Whether the operation waits only for the other provider. */
@@ -64,6 +64,9 @@ record FencedCircuit(Gate.Circuit gate, CallFences fences, Call.Operation operat
     /** The error of a call that is given up without having been tried. */
     String whyUntried() {
         CallFences.Obstacle obstacle = fences.obstacleTo(operation);
-        return "not tried: " + (obstacle == null ? "the provider was down throughout" : obstacle.error());
+        return "not tried: "
+                + (obstacle == null
+                        ? "the provider was down throughout"
+                        : obstacle.waiting().error());
     }
 }

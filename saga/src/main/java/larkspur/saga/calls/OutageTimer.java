@@ -18,7 +18,7 @@ final class OutageTimer {
     private final ServiceStore store;
     private final Outlet outlet;
     private final FencedCircuit circuit;
-    private final long beganMillis;
+    private long beganMillis;
     private OutageClock clock;
     private long tickedMillis;
     /** An earlier leader found it down. This node's gate knows nothing of that, so its silence is not good news. */
@@ -73,6 +73,13 @@ final class OutageTimer {
 
     void answered() {
         inherited = false;
+    }
+
+    /** The group is not working, so this time is no outage's, and spends no budget. */
+    void standStill() {
+        tickedMillis = store.elapsedMillis();
+        beganMillis = tickedMillis;
+        originSet = false;
     }
 
     void tick() {

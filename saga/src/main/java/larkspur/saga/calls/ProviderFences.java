@@ -1,7 +1,9 @@
 package larkspur.saga.calls;
 
+import java.util.Comparator;
 import java.util.List;
 import larkspur.rules.Subject;
+import larkspur.saga.fence.FenceWait;
 import larkspur.saga.fence.GroupFence;
 import larkspur.saga.fence.Origin;
 import larkspur.saga.fence.RegionFence;
@@ -30,6 +32,13 @@ public final class ProviderFences {
 
     boolean holdsNone() {
         return regions.stream().noneMatch(RegionFence::isHeld);
+    }
+
+    FenceWait shortestWait() {
+        RegionFence region = regions.stream()
+                .min(Comparator.comparing(RegionFence::awaitedFor))
+                .orElseThrow();
+        return new FenceWait(region.awaitedFor(), region.lastFailed(), region.error());
     }
 
     RegionFence of(Subject subject) {

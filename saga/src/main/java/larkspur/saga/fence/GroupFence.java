@@ -12,6 +12,7 @@ import larkspur.replication.v1.LogPosition;
 import larkspur.rules.Fence;
 import larkspur.rules.Position;
 import larkspur.saga.v1.StoredFence;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,8 +51,8 @@ public final class GroupFence {
     private State state;
     private boolean holdsAll;
     private boolean upgrading;
-    private String siblingsClosedReason = "";
-    private boolean awaitsSiblings;
+    private SiblingState siblings = SiblingState.NONE;
+    private long siblingFailedNanos;
 
     /**
      * Call it before anything else writes in this term.
@@ -103,7 +104,7 @@ public final class GroupFence {
     }
 
     public State state() {
-        return state == State.OPEN && !siblingsClosedReason.isEmpty() ? State.CLOSED : state;
+        return state == State.OPEN && !siblings.closedReason().isEmpty() ? State.CLOSED : state;
     }
 
     public boolean isOpen() {
@@ -112,17 +113,17 @@ public final class GroupFence {
 
     /** Whether the group may make calls, do background work, and pass events to other groups. */
     public boolean isWorking() {
-        return isOpen() && !awaitsSiblings && !upgrading;
+        return isOpen() && !siblings.paused() && !upgrading;
     }
 
-    /** Whether every region {@linkplain RegionFence#isHeld holds} the latest fence, as is usual. */
+    /** Whether no call waits for any fence, as is usual. */
     public boolean holdsAll() {
         return holdsAll;
     }
 
     /** Why the shard is closed, or "" if it is open. */
     public String closedReason() {
-        return ownClosedReason().isEmpty() ? siblingsClosedReason : ownClosedReason();
+        return ownClosedReason().isEmpty() ? siblings.closedReason() : ownClosedReason();
     }
 
     /** The same, but "" if only another of the shard's groups has closed. */
@@ -130,18 +131,31 @@ public final class GroupFence {
         return row.getClosedReason();
     }
 
-    /**
-     * Takes the news of the shard's other groups.
-     *
-     * @param closedReason why one of them is closed, or ""
-     * @param awaited whether this group must not work until it has heard more of them
-     */
-    public void followSiblings(String closedReason, boolean awaited) {
-        if (awaited != awaitsSiblings || !closedReason.equals(siblingsClosedReason)) {
-            siblingsClosedReason = closedReason;
-            awaitsSiblings = awaited;
+    /** Takes the news of the shard's other groups. */
+    public void followSiblings(SiblingState news) {
+        if (!news.equals(siblings)) {
+            siblings = news;
             changed();
         }
+    }
+
+    /** Another of the shard's groups has just said that a provider does not take its fence. */
+    public void noteSiblingFailing() {
+        siblingFailedNanos = loop.nanoTime();
+    }
+
+    /** What calls that need both fences wait for at the shard's other groups, or null if nothing. */
+    public @Nullable FenceWait waitForSiblings() {
+        if (siblings.fences() == SiblingState.Fences.INSTALLED) {
+            return null;
+        }
+        long now = loop.nanoTime();
+        return new FenceWait(
+                Duration.ofNanos(now - beganNanos),
+                siblings.fences() == SiblingState.Fences.FAILING
+                        ? Optional.of(Duration.ofNanos(now - siblingFailedNanos))
+                        : Optional.empty(),
+                "another of the shard's services is waiting for its provider to take its fence");
     }
 
     /** The latest that the group has drawn. */
@@ -181,7 +195,7 @@ public final class GroupFence {
                 return isOpen() && hasJustBegun();
             }
         }
-        return awaitsSiblings && isOpen() && hasJustBegun();
+        return (siblings.paused() || siblings.fences() == SiblingState.Fences.AWAITED) && isOpen() && hasJustBegun();
     }
 
     private boolean hasJustBegun() {
@@ -214,7 +228,7 @@ public final class GroupFence {
      */
     public Fence raiseTimeline(int highestSeen) {
         close("an operator has begun its recovery");
-        siblingsClosedReason = "";
+        siblings = new SiblingState("", siblings.paused(), siblings.fences());
         draw(Math.max(highestSeen, fence.timeline()) + 1);
         state = State.RECOVERING;
         changed();
@@ -271,7 +285,7 @@ public final class GroupFence {
     }
 
     void changed() {
-        holdsAll = regions.stream().allMatch(RegionFence::isHeld);
+        holdsAll = regions.stream().allMatch(RegionFence::isHeld) && siblings.fences() == SiblingState.Fences.INSTALLED;
         List.copyOf(listeners).forEach(Runnable::run);
     }
 

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import larkspur.saga.fence.GroupFence;
+import larkspur.saga.fence.RegionFence;
+import larkspur.saga.fence.SiblingState;
 import larkspur.saga.routing.LeaderRouter;
 import larkspur.saga.transactions.Header;
 import larkspur.saga.transactions.ServiceStore;
@@ -16,9 +18,9 @@ import larkspur.saga.v1.SagaMessage;
 /**
  * Ties together the Raft groups of a shard whose services have groups of their own.
  *
- * <p>Each group's fence vouches only for that group. So after a cold start a group sends no call or event until all the others have
- * installed their fences, and have shown that it has forgotten no batch which they have taken or handed over. If it has, it closes.
- * A shard is closed while any of its groups is.
+ * <p>After a cold start a group sends no call or event until the others have shown that it has forgotten no batch which they have taken
+ * or handed over. If it has, it closes. Each group's fence vouches only for that group, so its calls that need both fences also wait until
+ * the others have installed theirs. A shard is closed while any of its groups is.
  *
  * <p>A leader asks the others when its term begins, and for as long as it waits for one. Otherwise they are silent.
  */
@@ -55,6 +57,9 @@ public final class SiblingGroups {
 
     public void hear(GroupStatement statement) {
         heard.put(statement.getSender(), statement);
+        if (statement.getFenceFailing()) {
+            fence.noteSiblingFailing();
+        }
         judge();
         if (statement.getWantsAnswer()) {
             tell(new StoreId(statement.getSender(), first.id().shard()), false);
@@ -90,7 +95,7 @@ public final class SiblingGroups {
                 stores.stream().filter(this::hasForgotten).toList();
         forgetful.forEach(this::closeFor);
         boolean unchecked = isUnchecked();
-        if (unchecked && forgetful.isEmpty() && siblings.stream().noneMatch(this::isAwaited)) {
+        if (unchecked && forgetful.isEmpty() && heard.size() == siblings.size()) {
             stores.forEach(store -> store.header().noteChecked());
             unchecked = false;
         }
@@ -104,7 +109,24 @@ public final class SiblingGroups {
                 .orElse("");
         boolean anyClosed = heard.values().stream()
                 .anyMatch(other -> !other.getClosedReason().isEmpty());
-        fence.followSiblings(closedReason, unchecked || anyClosed);
+        fence.followSiblings(new SiblingState(closedReason, unchecked || anyClosed, judgeFences()));
+    }
+
+    private SiblingState.Fences judgeFences() {
+        if (!awaitsFences()) {
+            return SiblingState.Fences.INSTALLED;
+        }
+        if (siblings.stream().noneMatch(this::isAwaited)) {
+            stores.forEach(store -> store.header().noteSiblingsFenced());
+            return SiblingState.Fences.INSTALLED;
+        }
+        return heard.values().stream().anyMatch(GroupStatement::getFenceFailing)
+                ? SiblingState.Fences.FAILING
+                : SiblingState.Fences.AWAITED;
+    }
+
+    private boolean awaitsFences() {
+        return stores.stream().anyMatch(store -> store.header().awaitsSiblingFences());
     }
 
     private boolean isUnchecked() {
@@ -113,7 +135,9 @@ public final class SiblingGroups {
 
     private boolean isAwaited(StoreId sibling) {
         GroupStatement statement = heard.get(sibling.service());
-        return statement == null || !statement.getClosedReason().isEmpty() || (isUnchecked() && !statement.getFenced());
+        return statement == null
+                || !statement.getClosedReason().isEmpty()
+                || (awaitsFences() && !statement.getFenced());
     }
 
     private void repeat() {
@@ -137,7 +161,9 @@ public final class SiblingGroups {
                 .setTimeline(fence.fence().timeline())
                 .setClosedReason(fence.ownClosedReason())
                 .setRecovering(fence.state() == GroupFence.State.RECOVERING)
-                .setFenced(fence.holdsAll())
+                .setFenced(!isUnchecked() && fence.regions().stream().allMatch(RegionFence::isHeld))
+                .setFenceFailing(fence.regions().stream()
+                        .anyMatch(region -> region.lastFailed().isPresent()))
                 .setWantsAnswer(wantsAnswer);
         for (ServiceStore store : stores) {
             GroupStatement.Store.Builder part = statement.addStoresBuilder().setNumber(store.number());

@@ -37,6 +37,7 @@ public final class Header {
     private final long[] acknowledged = new long[TableByte.MOST_SERVICES];
     private final boolean lostEvents;
     private OptionalLong lastBeforeColdStart;
+    private boolean awaitsSiblingFences;
     private long savedMillis;
     private long lastBatch;
     private long trimmed;
@@ -69,6 +70,7 @@ public final class Header {
         this.services = row.getServices();
         this.upgradedNodes = row.getUpgradedNodesList();
         this.lostEvents = row.getLostEvents() || row.getOutbox().getStoppedCount() > 0;
+        this.awaitsSiblingFences = row.getAwaitsSiblingFences() || (coldStart && stored != null);
         if (row.getOutbox().hasLastBeforeColdStart()) {
             this.lastBeforeColdStart = OptionalLong.of(row.getOutbox().getLastBeforeColdStart());
         } else {
@@ -121,6 +123,16 @@ public final class Header {
     public void noteChecked() {
         change();
         lastBeforeColdStart = OptionalLong.empty();
+    }
+
+    /** Whether it has had a cold start, and has not heard since that its shard's other groups have installed their fences. */
+    public boolean awaitsSiblingFences() {
+        return awaitsSiblingFences;
+    }
+
+    public void noteSiblingsFenced() {
+        change();
+        awaitsSiblingFences = false;
     }
 
     /** The last batch that another group can have had. An unchecked store sends none, though it may make more. */
@@ -214,7 +226,8 @@ public final class Header {
                 .setLastTask(lastTask)
                 .setServices(services)
                 .addAllUpgradedNodes(upgradedNodes)
-                .setLostEvents(lostEvents);
+                .setLostEvents(lostEvents)
+                .setAwaitsSiblingFences(awaitsSiblingFences);
         lastBeforeColdStart.ifPresent(row.getOutboxBuilder()::setLastBeforeColdStart);
         for (long mark : marks) {
             row.addInboxMarks(mark);
