@@ -1,0 +1,26 @@
+package larkspur.intake.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import larkspur.intake.feed.Sequences;
+import org.junit.jupiter.api.Test;
+
+class VersionsTest {
+    @Test
+    void anUpgradeRaisesAVersionAboveAnyTimeThatTheLastReleaseLeaptTo() {
+        assertThat(Versions.raised(7, 1)).isGreaterThan(Instant.parse("2100-01-01T00:00:00Z").toEpochMilli());
+    }
+
+    @Test
+    void eachTimelineLiesAboveAllThatTheOneBeforeCanCount() {
+        assertThat(Versions.raised(7, 3)).isGreaterThan(Versions.raised(7, 2) + Integer.MAX_VALUE);
+        assertThat(Sequences.jump(7, 3)).isGreaterThan(Sequences.jump(7, 2) + 100_000);
+    }
+
+    @Test
+    void versionsStayExactInJavaScriptAndSequencesFitAnIntegerOnAnyTimeline() {
+        assertThat(Versions.raised(7, Integer.MAX_VALUE) + Integer.MAX_VALUE).isBetween(1L << 52, 1L << 53);
+        assertThat(Sequences.jump(7, Integer.MAX_VALUE) + 100_000).isGreaterThan(1 << 30);
+    }
+}
