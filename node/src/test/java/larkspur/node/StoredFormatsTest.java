@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import larkspur.events.v1.Address;
@@ -22,15 +23,19 @@ import larkspur.events.v1.Basket;
 import larkspur.events.v1.Line;
 import larkspur.events.v1.ProviderRequest;
 import larkspur.intake.v1.Backlog;
+import larkspur.intake.v1.DeadLetter;
 import larkspur.intake.v1.DeadLetterFilter;
 import larkspur.intake.v1.ListDeadLetters;
 import larkspur.intake.v1.Order;
 import larkspur.intake.v1.PlaceOrder;
+import larkspur.intake.v1.Refusal;
 import larkspur.intake.v1.Reply;
 import larkspur.intake.v1.Request;
 import larkspur.intake.v1.StartJob;
 import larkspur.intake.v1.Verb;
 import larkspur.rules.Bytes;
+import larkspur.rules.v1.RecoverShard;
+import larkspur.rules.v1.RecoveryReport;
 import larkspur.rules.v1.StoredCall;
 import larkspur.saga.v1.StoredTask;
 import larkspur.step.v1.StepRow;
@@ -40,6 +45,7 @@ import larkspur.transport.HttpResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -97,12 +103,90 @@ class StoredFormatsTest {
     /** For the next order that a provider hears of, which may be before its client does. */
     private Map<String, Optional<HttpClient.Result>> nextTrouble = Map.of();
 
+    /** By order. */
+    private Function<String, Optional<HttpResponse>> lookUpTrouble = _ -> Optional.empty();
+
     private LoneNode node;
     private boolean healthy = true;
 
     @ParameterizedTest
     @CsvSource({"0.1.0, 19", "0.2.0, 19", "0.3.0, 18"})
     void aShardOfAnEarlierReleaseIsReadAndSettled(String release, int actions) throws IOException {
+        settle(rowsOf(release), actions, StoredFormatsTest::withoutLookUps);
+    }
+
+    /** A kill leaves some orders with their old work dropped, and others decided. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 5, 8, 13, 21, 34})
+    void anUpgradeThatIsKilledStartsOverAndDoesNothingTwice(int millis) throws IOException {
+        node = new LoneNode(rowsOf("0.3.0"), Optional.empty(), this::provider);
+        node.slowDown("/v1/lookup", Duration.ofMillis(4));
+        node.run(Duration.ofMillis(millis));
+        node.ask(Request.newBuilder().setRecover(RecoverShard.getDefaultInstance()));
+
+        settle(node.rows(), 18, StoredFormatsTest::withoutLookUps);
+    }
+
+    @Test
+    void anUpgradeAcceptsAndFinishesNewOrdersWhileItWithholdsTheOldOpenOnes() throws IOException {
+        lookUpTrouble = _ -> Optional.of(json(503, "{}"));
+        node = new LoneNode(rowsOf("0.3.0"), Optional.empty(), 100, this::provider);
+        assertThat(place("new").hasOrder()).isTrue();
+        node.run(Duration.ofSeconds(30));
+
+        assertThat(describe("new"))
+                .contains("confirmed no_reason held charged 0/4 [authorize, reserve, book, capture]");
+        assertThat(describe("charged")).contains("held charged");
+        assertThat(place("booking").getRefusal()).isEqualTo(Refusal.NOT_RECONCILED);
+        assertThat(recovery().getPhase()).isEqualTo(RecoveryReport.Phase.UPGRADING);
+        assertThat(recovery().getReason()).contains("payment-r0");
+        DeadLetter stuck = node.ask(Request.newBuilder()
+                        .setReadDeadLetters(ListDeadLetters.newBuilder().setLimit(1)))
+                .getDeadLetters()
+                .getDeadLetters(0);
+        assertThat(node.ask(Request.newBuilder().setCancel(stuck.getOrder())).getRefusal())
+                .isEqualTo(Refusal.NOT_RECONCILED);
+
+        lookUpTrouble = _ -> Optional.empty();
+        node.run(Duration.ofSeconds(30));
+        assertThat(describe("booking")).contains("held charged");
+        assertThat(recovery().getPhase()).isEqualTo(RecoveryReport.Phase.OPEN);
+    }
+
+    @Test
+    void anOrderWhoseLookUpCannotBeUsedHoldsUpNoOtherAndIsDecidedOnceItCan() throws IOException {
+        List<String> rows = rowsOf("0.3.0");
+        String booked = ledgers.entrySet().stream()
+                .filter(ledger -> ledger.getValue().toString().matches("(?!.*capture).*-book-.*"))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElseThrow();
+        lookUpTrouble = order -> Optional.of(json(200, "{}")).filter(_ -> order.equals(booked));
+        node = new LoneNode(rows, Optional.empty(), this::provider);
+        node.run(Duration.ofSeconds(30));
+
+        assertThat(describe("authorizing")).contains("held charged");
+        assertThat(place("booking").getRefusal()).isEqualTo(Refusal.NOT_RECONCILED);
+        assertThat(recovery().getUndecided()).isOne();
+        assertThat(recovery().getReason()).contains("no usable answer");
+
+        lookUpTrouble = _ -> Optional.empty();
+        node.run(Duration.ofSeconds(30));
+        assertThat(describe("booking")).contains("held charged");
+        assertThat(recovery().getUndecided()).isZero();
+    }
+
+    private RecoveryReport recovery() {
+        return node.ask(Request.newBuilder().setRecover(RecoverShard.getDefaultInstance()))
+                .getRecovery();
+    }
+
+    private static String withoutLookUps(String text) {
+        return text.replaceAll("(, )?lookup", "").replace("[, ", "[");
+    }
+
+    /** Also gives the providers that release's past. */
+    private List<String> rowsOf(String release) throws IOException {
         List<String> rows = Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".rows"));
         if (release.equals("0.1.0")) {
             rows.forEach(this::recall);
@@ -110,7 +194,7 @@ class StoredFormatsTest {
             Files.readAllLines(Path.of("src/test/resources/shard-" + release + ".keys"))
                     .forEach(this::executed);
         }
-        settle(rows, actions, text -> text.replaceAll("lookup(, )?", ""));
+        return rows;
     }
 
     @Test
@@ -287,7 +371,11 @@ class StoredFormatsTest {
             executed(request.headers().get("idempotency-key"));
             return verdict(YES.get(operation));
         }
-        return json(200, "{'verdicts': " + ledgers.getOrDefault(order, Map.of()).values() + "}");
+        return lookUpTrouble
+                .apply(order)
+                .orElse(json(
+                        200,
+                        "{'verdicts': " + ledgers.getOrDefault(order, Map.of()).values() + "}"));
     }
 
     /** Gives the providers the past that a row implies. Every call that was in doubt turns out to have executed. */

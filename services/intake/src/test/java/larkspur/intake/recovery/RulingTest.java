@@ -55,7 +55,8 @@ class RulingTest {
 
     @Test
     void aDeclineThatALaterHoldHasFollowedRejectsNothing() {
-        assertThat(rule(Status.PENDING, "authorize:declined authorize:authorized")).isEqualTo(new Ruling.GoesOn());
+        assertThat(rule(Status.PENDING, "authorize:declined authorize:authorized"))
+                .isEqualTo(new Ruling.GoesOn());
     }
 
     @ParameterizedTest

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class VersionsTest {
     @Test
     void anUpgradeRaisesAVersionAboveAnyTimeThatTheLastReleaseLeaptTo() {
-        assertThat(Versions.raised(7, 1)).isGreaterThan(Instant.parse("2100-01-01T00:00:00Z").toEpochMilli());
+        assertThat(Versions.raised(7, 1))
+                .isGreaterThan(Instant.parse("2100-01-01T00:00:00Z").toEpochMilli());
     }
 
     @Test
