@@ -35,22 +35,21 @@ final class Recollection {
     private final Set<String> returned;
     private final Set<String> leftOut = new HashSet<>();
 
-    private Recollection(Forks forks, List<Exchange> answers, List<Call> calls) {
+    private Recollection(Forks forks, List<Exchange> history, List<Exchange> audit, List<Call> calls) {
         this.forks = forks;
-        this.answers = answers;
+        this.answers = Stream.concat(history.stream(), audit.stream()).toList();
         this.calls = calls;
         traceRequests();
         this.returned = returnedWithoutABasket();
         leftOut.addAll(lostUnheard());
-        leftOut.addAll(displaced());
+        leftOut.addAll(displaced(audit));
     }
 
     static Evidence of(Forks forks, List<Exchange> history, List<Exchange> audit, List<Call> calls) {
         if (forks.all().isEmpty()) {
             return new Evidence(history, audit, calls);
         }
-        var recollection = new Recollection(
-                forks, Stream.concat(history.stream(), audit.stream()).toList(), calls);
+        var recollection = new Recollection(forks, history, audit, calls);
         return new Evidence(
                 history.stream().map(recollection::recalled).toList(),
                 audit.stream().map(recollection::recalled).toList(),
@@ -104,7 +103,7 @@ final class Recollection {
     private Set<String> lostUnheard() {
         Set<String> orders = calls.stream().map(Call::getOrder).collect(toSet());
         orders.removeAll(ids(shown(answers.stream().filter(forks::isCurrent))));
-        calls.stream().filter(Providers::wasHeard).forEach(call -> orders.remove(call.getOrder()));
+        orders.removeAll(heardOrders());
         return orders;
     }
 
@@ -112,16 +111,16 @@ final class Recollection {
      * Each history can make an order of one key. Recovery gives the key to one of them, and calls the others off. Those must never
      * have had an effect, and once one history is left, no answer to the key may name them.
      */
-    private Set<String> displaced() {
+    private Set<String> displaced(List<Exchange> audit) {
         Set<String> kept = ids(shown(answers.stream()
                 .filter(answer -> answer.hasPlace() && forks.isCurrent(answer) && !forks.isUnknownToATwin(answer))));
-        kept.addAll(ids(shown(answers.stream().filter(forks::isCurrent))
+        kept.addAll(ids(shown(audit.stream())
                 .filter(order -> !Set.of("cancelled", "rejected").contains(order.getStatus()))));
         calls.stream()
                 .filter(call -> call.getExecuted() && FORWARD.contains(call.getOperation()))
                 .forEach(call -> kept.add(call.getOrder()));
         Set<String> known = ids(shown(answers.stream().filter(forks::isCurrent)));
-        calls.stream().filter(Providers::wasHeard).forEach(call -> known.add(call.getOrder()));
+        known.addAll(heardOrders());
         return known.stream()
                 .filter(requests::containsKey)
                 .sorted(Comparator.comparing((String order) -> !kept.contains(order))
@@ -131,6 +130,14 @@ final class Recollection {
                 .stream()
                 .flatMap(ofOneKey -> ofOneKey.stream().skip(1))
                 .filter(order -> !kept.contains(order))
+                .collect(toSet());
+    }
+
+    /** The closing of a key is stored too, but shows only that the call under it never arrived. */
+    private Set<String> heardOrders() {
+        return calls.stream()
+                .filter(call -> Providers.wasHeard(call) && !call.getOperation().equals("lookup"))
+                .map(Call::getOrder)
                 .collect(toSet());
     }
 

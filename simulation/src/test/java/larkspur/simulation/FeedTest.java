@@ -233,9 +233,10 @@ class FeedTest {
             topic.failingShare = 0;
             shop.idle(30);
             meanwhile.accept(shop, topic);
+            int lost = topic.orders() - 1;
             restore(shop, topic, beforeItSticks);
 
-            assertThat(topic.differences(drain(shop))).isEmpty();
+            assertThat(topic.differences(drain(shop), lost)).isEmpty();
             assertThat(topic.eventsOf(order).getLast().getKind()).isEqualTo(FeedEvent.Kind.PAYMENT_CAPTURED);
         });
     }

@@ -191,7 +191,7 @@ class RestoreTest {
             Backups.Copy copy = shop.world.backups.take();
             end(shop, order, state, state.is("CAPTURING") ? Ending.NOTHING : Ending.ONE_MORE_STEP);
             restore(shop, copy);
-            goOn(shop, order);
+            finish(shop, order);
             List<String> before = restore(shop, copy);
             shop.idle(PARKING_SECONDS);
 
@@ -441,6 +441,15 @@ class RestoreTest {
         }
     }
 
+    /** An order that was stuck in the copy is stuck at the step that it has reached since, and one replay must finish it. */
+    private static void finish(Shop shop, SeenOrder order) {
+        shop.idle(PARKING_SECONDS);
+        if (shop.read(order).getStatus().equals("stuck")) {
+            assertThat(shop.intervene("replay", order).getHttpStatus()).isEqualTo(202);
+            shop.idle(PARKING_SECONDS);
+        }
+    }
+
     private static void cancel(Shop shop, SeenOrder order, Ending ending) {
         awaitStuck(shop, order);
         assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(202);
@@ -503,7 +512,7 @@ class RestoreTest {
     /** The judge then checks that nothing was done twice or left over, after a replay of what is still stuck. */
     private static void assertReconciled(Shop shop, SeenOrder order, State state, Ending ending, List<String> before) {
         if (state.is("STUCK") && ending == Ending.ONE_MORE_STEP) {
-            goOn(shop, order);
+            finish(shop, order);
         }
         List<String> executed = shop.executed();
         List<String> since = executed.subList(before.size(), executed.size());

@@ -106,9 +106,14 @@ final class Topic implements Plant {
 
     /** How the topic differs from these finished orders, in words. */
     List<String> differences(List<SeenOrder> orders) {
+        return differences(orders, 0);
+    }
+
+    /** Likewise, if it also tells of so many orders that a restore has lost. */
+    List<String> differences(List<SeenOrder> orders, int lost) {
         List<String> differences = new ArrayList<>(flaws);
-        if (orders() != orders.size()) {
-            differences.add("The topic has " + orders() + " orders, not " + orders.size());
+        if (orders() != orders.size() + lost) {
+            differences.add("The topic has " + orders() + " orders, not " + (orders.size() + lost));
         }
         for (SeenOrder order : orders) {
             List<FeedEvent> events = eventsOf(order);
