@@ -80,7 +80,7 @@ class JoinedNodeSettingsIT {
             cluster.awaitReady(1);
 
             assertThat(cluster.run("status").succeeded().out())
-                    .contains("a limit of 9,000,000", "Node 1 was started with another --backlog-limit");
+                    .contains("a limit of 9,000,000", "Node 1 started with another --backlog-limit");
             assertThat(Path.of(cluster.node(1).path("log").asString()))
                     .content()
                     .contains("started with another --backlog-limit");
