@@ -34,3 +34,5 @@ Taking the twentieth at the first question would empty some shards while others 
 and so flagged the first right one. It now goes by the limit that is set.
 
 **Cost.** One more field in a row that every order writes. While a shard owes, it asks one other several times a second. Orders that come in the seconds before the allowance is back can still pass the new limit, but not the one that is shown.
+
+**On real processes**, with 8 shards, payment down, 790 orders of one customer waiting and the limit lowered to 800 by a rolling restart: release 0.3.0 took 40 more orders, and this takes 10.

@@ -65,3 +65,4 @@ the directory compares digests of those, and a simulation stays repeatable. Unde
 - A founder that decides alone, on its current disk, with a config file that was rolled back, can't be told from an operator who takes a change back.
 
 **Tests.** `LiveSettingsTest` has the stories of the old design's tests on whole simulated nodes, whose clocks go back a day at every start. `JoinedNodeSettingsIT` has them on real processes.
+A cluster of release 0.3.0 with a node that had joined was also upgraded and given a new key by a rolling restart, at 50 orders a second: none of 3,000 was refused, and all four nodes took the key at the second restart.

@@ -82,7 +82,9 @@ final class StatusCommand implements Callable<Integer> {
                 .collect(groupingBy(NodeStatus::differingOptions, TreeMap::new, toList()))
                 .forEach((flags, differing) -> out.printf(
                         "%s %s started with another %s than the cluster has. Most founders must have a new value before it counts.%n",
-                        differing.size() == 1 ? "Node" : "Nodes", Table.few(differing.stream().map(node -> node.json().path("id"))), flags));
+                        differing.size() == 1 ? "Node" : "Nodes",
+                        Table.few(differing.stream().map(node -> node.json().path("id"))),
+                        flags));
     }
 
     private static void describeBacklog(JsonNode cluster, PrintWriter out) {
