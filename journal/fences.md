@@ -66,4 +66,5 @@ Three nodes with 24 shards, and the simulators, on three shared cores:
 |---|---|---|
 | SIGKILL of all nodes under load, with 164 orders accepted | | All were charged once. There were 38 look-ups, and no shard closed |
 | The same with both providers down and 1,000 orders stuck | No order could be read; 11,928 look-ups | 100 of 100 were read in 0.8 s; no look-up |
-| Old folders put back without `restore`, and 200 later keys sent again | 200 charged twice | All 24 shards closed, and all 200 got 503. Nobody was charged twice |
+| Old folders put back without `restore`, and 200 later keys sent again | 200 charged twice | All 24 shards closed, and all 200 got 503. After `recover` each key returned its order. Nobody was charged twice |
+| The same with nothing done since the copy, and one of the three folders marked | | All 24 shards closed, and stayed open after `recover` and another SIGKILL |

@@ -4,28 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import larkspur.directory.ClusterId;
-import larkspur.directory.Directory;
 import larkspur.saga.fence.Lineage;
 
 /**
  * The lineage is the cluster's id, which is random and is in every backup. Releases before 0.3.0 drew no id, and each upgrade of one
  * of their backups draws another. Such a cluster takes a keyed digest of its secret, so that the providers know all its copies as one.
  */
-record ClusterLineage(Directory directory, String secret) implements Lineage {
+record ClusterLineage(Supplier<String> clusterId, IntSupplier restoreCount, String secret) implements Lineage {
     private static final String DIGEST = "HmacSHA256";
 
     @Override
     public String id() {
-        String id = directory.atlas().history().cluster();
+        String id = clusterId.get();
         return id.startsWith(ClusterId.UPGRADED) ? digestOfSecret() : id;
     }
 
     @Override
     public int restores() {
-        return directory.restores();
+        return restoreCount.getAsInt();
     }
 
     /** Leaves the secret out. */

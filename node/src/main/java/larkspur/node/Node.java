@@ -140,7 +140,8 @@ public record Node(
                         .map(customer -> poisoned(world, customer))
                         .orElse(world)
                         .withProviderTime(clocks)
-                        .withLineage(new ClusterLineage(directory, own.clusterSecret())),
+                        .withLineage(new ClusterLineage(
+                                () -> directory.atlas().history().cluster(), directory::restores, own.clusterSecret())),
                 stores,
                 placement,
                 shard -> participants(intake, payment.of(shard), warehouse.of(shard), retryBudget));
