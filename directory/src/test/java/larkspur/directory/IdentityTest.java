@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import larkspur.directory.v1.Command;
 import larkspur.directory.v1.Seat;
 import larkspur.replication.Stores;
+import larkspur.testkit.KnownFailure;
 import larkspur.testkit.SimulatedDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -277,7 +278,7 @@ class IdentityTest {
 
     /** Each node has once started before its mount, and was rebuilt under the mount point. */
     @Test
-    @ExpectedToFail(value = "Those folders pass for a backup that was restored", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "Those folders pass for a backup that was restored", withExceptions = KnownFailure.class)
     void norDoesItServeFromFoldersThatLieUnderItsMountPoints() {
         Town town = new Town(1, 3);
         Map<Integer, SimulatedDisk> hidden = new TreeMap<>();
@@ -296,7 +297,7 @@ class IdentityTest {
         town.restore(hidden);
         FOUNDERS.forEach(town.cluster::start);
         town.run(60);
-        assertNoneTakesPart(town, List.of(0, 1));
+        KnownFailure.of(() -> assertNoneTakesPart(town, List.of(0, 1)));
     }
 
     @Test
@@ -654,7 +655,7 @@ class IdentityTest {
     @Test
     @ExpectedToFail(
             value = "Until the later nodes are heard, nothing tells the restored ones from nodes that have lost power",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void andTheRestoredNodesServeNothingMeanwhile() {
         Town town = new Town(1, 3);
         Map<Integer, SimulatedDisk> backup = town.backUp(0, 1, 2);
@@ -662,7 +663,7 @@ class IdentityTest {
         List.of(3, 4, 5).forEach(node -> town.cluster.process(node).pause());
         FOUNDERS.forEach(town.cluster::start);
         town.run(60);
-        assertNoneTakesPart(town, FOUNDERS);
+        KnownFailure.of(() -> assertNoneTakesPart(town, FOUNDERS));
     }
 
     @Test

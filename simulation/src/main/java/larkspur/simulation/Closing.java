@@ -66,7 +66,7 @@ final class Closing {
         world.story.tell("all nodes lose power, with nothing under way");
         List<Letter> before = letters();
         world.story.count("power cuts with orders stuck", before.isEmpty() ? 0 : 1);
-        int callsBefore = world.providers.calls().size();
+        long cutMicros = world.story.micros();
         world.fleet.inService().forEach(world.fleet.cluster()::losePower);
         world.fleet.inService().forEach(world.fleet::startIfDead);
         world.simulation.runUntil(() -> world.fleet.inService().stream().allMatch(world.fleet::isReady), SETTLING_TIME);
@@ -75,7 +75,9 @@ final class Closing {
         if (!after.equals(before)) {
             failures.add("A power cut changed the dead letters from " + before + " to " + after);
         }
-        int calls = world.providers.calls().size() - callsBefore;
+        long calls = world.providers.calls().stream()
+                .filter(call -> call.getReceivedMicros() > cutMicros)
+                .count();
         if (calls > 0) {
             failures.add("A power cut with no call in doubt cost " + calls + " calls or look-ups");
         }

@@ -44,8 +44,8 @@ record Dismissals(List<Exchange> answers, Set<String> noted, List<Call> calls) {
                                         && call.getExecuted()
                                         && Set.of("authorize", "capture").contains(call.getOperation())
                                         && call.getExecutedMicros() > dismissal.getAnsweredMicros()))
-                .map(call ->
-                        "P3: order %s was dismissed, and then got a %s".formatted(call.getOrder(), call.getOperation()))
+                .map(call -> "P3 (Never charged twice): order %s was dismissed, and then got a %s"
+                        .formatted(call.getOrder(), call.getOperation()))
                 .toList();
     }
 }

@@ -133,10 +133,12 @@ final class Recollection {
                 .collect(toSet());
     }
 
-    /** The closing of a key is stored too, but shows only that the call under it never arrived. */
+    /** The closing of a key and a void are stored too, but alone they show only that the order's call never arrived. */
     private Set<String> heardOrders() {
         return calls.stream()
-                .filter(call -> Providers.wasHeard(call) && !call.getOperation().equals("lookup"))
+                .filter(call -> Providers.wasHeard(call)
+                        && (FORWARD.contains(call.getOperation())
+                                || !call.getReason().isEmpty()))
                 .map(Call::getOrder)
                 .collect(toSet());
     }

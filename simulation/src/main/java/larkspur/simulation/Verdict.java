@@ -2,7 +2,11 @@ package larkspur.simulation;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import larkspur.load.v1.Exchange;
@@ -42,6 +46,7 @@ final class Verdict {
                 .filter(finding -> !dismissals.explain(finding) && !isBookedAgainstATwin(finding, calls))));
         failures.addAll(new AcrossRestores(forks, world.story).judge(history, audit));
         failures.addAll(dismissals.judge());
+        checkChargesByKey(history, calls);
         checkCrowding(kept);
         checkKeys(kept);
         checkLookUps(calls);
@@ -72,6 +77,27 @@ final class Verdict {
         return finding.promise() == Promise.P19
                 && forks.hasTwin()
                 && done.containsAll(List.of("cancelled", "voided", "booked", "unbooked"));
+    }
+
+    /** By the ledger and the requests alone, so that it holds whatever any history has shown. No two requests have the same card. */
+    private void checkChargesByKey(List<Exchange> history, List<Call> calls) {
+        Map<String, String> keysByCard = new HashMap<>();
+        history.stream()
+                .filter(Exchange::hasPlace)
+                .forEach(placing -> keysByCard.put(
+                        placing.getPlace().getPaymentToken(),
+                        placing.getPlace().getKey() + " of " + placing.getCustomer()));
+        Map<String, String> keysByOrder = new HashMap<>();
+        calls.forEach(
+                call -> keysByOrder.computeIfAbsent(call.getOrder(), _ -> keysByCard.get(call.getPaymentToken())));
+        Set<String> charged = new HashSet<>();
+        for (Call call : calls) {
+            String key = keysByOrder.getOrDefault(call.getOrder(), call.getOrder());
+            if (call.getExecuted() && call.getOperation().equals("capture") && !charged.add(key)) {
+                failures.add("P3 (Never charged twice): " + key + " was charged again, for order " + call.getOrder());
+                return;
+            }
+        }
     }
 
     /** An order that has lost its key to another is not in the evidence. */

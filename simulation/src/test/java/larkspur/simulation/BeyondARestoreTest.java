@@ -14,7 +14,6 @@ import larkspur.simulators.Provider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The four limits of recovery. Each test runs once just inside the promise, and once just beyond it. */
@@ -164,26 +163,6 @@ class BeyondARestoreTest {
             shop.cutPower(() -> shop.takeDown(down));
 
             assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(status);
-            shop.heal();
-            shop.idle(70);
-            assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");
-        });
-    }
-
-    /** A group passes on no event until its shard's other groups have their fences, since one of them may have been rolled back. */
-    @ParameterizedTest
-    @EnumSource
-    void withServicesApartAPowerCutDuringAnOutageHoldsUpEveryCancellation(Provider down) {
-        RestoreTest.run(RestoreTest.Layout.APART, shop -> {
-            SeenOrder order = shop.placeHeldUpBy("refuse reserve");
-            RestoreTest.awaitStuck(shop, order);
-
-            shop.cutPower(() -> shop.takeDown(down));
-
-            assertThat(shop.read(order))
-                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge)
-                    .containsExactly("stuck", "uncharged");
-            assertThat(shop.intervene("cancel", order).getHttpStatus()).isEqualTo(503);
             shop.heal();
             shop.idle(70);
             assertThat(shop.read(order).getStatus()).isEqualTo("cancelled");

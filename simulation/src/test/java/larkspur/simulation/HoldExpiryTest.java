@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import larkspur.load.v1.Exchange;
 import larkspur.load.v1.SeenOrder;
 import larkspur.platform.Loop;
+import larkspur.testkit.KnownFailure;
 import larkspur.transport.Headers;
 import larkspur.transport.HttpClient;
 import larkspur.transport.HttpRequest;
@@ -210,9 +211,12 @@ class HoldExpiryTest {
     @Test
     @ExpectedToFail(
             value = "nothing that a node sends gets through to such a warehouse",
-            withExceptions = AssertionError.class)
+            withExceptions = KnownFailure.class)
     void norIfThatAlsoRefusesLookUps() {
-        assertThat(executedAtAHeedlessWarehouse("late book", "refuse lookup")).doesNotContain("book");
+        List<String> executed = executedAtAHeedlessWarehouse("late book", "refuse lookup");
+
+        assertThat(executed).doesNotContain("capture");
+        KnownFailure.of(() -> assertThat(executed).doesNotContain("book"));
     }
 
     private static List<String> executedAtAHeedlessWarehouse(String... faults) {

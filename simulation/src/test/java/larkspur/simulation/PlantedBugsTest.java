@@ -29,16 +29,18 @@ class PlantedBugsTest {
     @EnumSource
     void aSeedSoonCatchesAMissingRuleOfRecovery(RecoveryBugs bug) {
         Run caught = LongStream.range(0, MOST_SEEDS)
-                .mapToObj(seed -> withTwists(seed, bug))
+                // Only an order that gets stuck within the storm can be cancelled.
+                .filter(seed -> Plan.of(seed).retryBudget().toSeconds() == 1)
+                .mapToObj(seed -> withTwists(seed, bug.exposedBy, bug))
                 .filter(run -> run.failures().stream().anyMatch(failure -> failure.contains(bug.caughtAs)))
                 .findFirst()
                 .orElseThrow(() -> new AssertionError("No seed caught " + bug));
 
-        SeedsTest.assertPassed(withTwists(caught.seed(), Plant.NONE));
+        SeedsTest.assertPassed(withTwists(caught.seed(), bug.exposedBy, Plant.NONE));
     }
 
-    private static Run withTwists(long seed, Plant plant) {
-        Plan plan = Plan.of(seed).withOnly(List.of(Fault.POWER_LOSS_EVERYWHERE, Fault.PROVIDER_FAULTS));
+    private static Run withTwists(long seed, Fault fault, Plant plant) {
+        Plan plan = Plan.of(seed).withOnly(List.of(fault));
         return Run.of(seed, plan, plant, world -> Twists.weather(seed, world));
     }
 }

@@ -31,7 +31,7 @@ enum RecoveryBugs implements Plant {
         }
     },
 
-    FENCE_THAT_ALLOWS_NO_CALLS("closed, though nothing had been rolled back") {
+    FENCE_THAT_ALLOWS_NO_CALLS("closed, though nothing had been rolled back", Fault.POWER_LOSS_EVERYWHERE) {
         @Override
         public HttpClient providerClient(HttpClient client, Loop loop) {
             return changingRequests(
@@ -78,7 +78,14 @@ enum RecoveryBugs implements Plant {
     /** A part of the failure that the bug causes. */
     final String caughtAs;
 
+    final Fault exposedBy;
+
     RecoveryBugs(String caughtAs) {
+        this(caughtAs, Fault.PROVIDER_OUTAGE);
+    }
+
+    RecoveryBugs(String caughtAs, Fault exposedBy) {
+        this.exposedBy = exposedBy;
         this.caughtAs = caughtAs;
     }
 

@@ -38,28 +38,33 @@ class RestartInOutageTest {
         "WAREHOUSE, book, false, replay"
     })
     void anOrderIsStuckAndUnchargedAndTakesCommands(Provider down, String operation, boolean stuck, String verb) {
-        run(Layout.TOGETHER, shop -> {
-            shop.fail("refuse " + operation);
-            SeenOrder order = shop.place(1).getFirst().getOrders(0);
-            shop.idle(stuck ? PARKING_SECONDS : 1);
-            shop.cutPower(() -> shop.takeDown(down));
-            shop.idle(PARKING_SECONDS);
+        for (Layout layout : Layout.values()) {
+            run(layout, shop -> {
+                shop.fail("refuse " + operation);
+                SeenOrder order = shop.place(1).getFirst().getOrders(0);
+                shop.idle(stuck ? PARKING_SECONDS : 1);
+                shop.cutPower(() -> shop.takeDown(down));
+                shop.idle(PARKING_SECONDS);
 
-            assertThat(shop.read(order))
-                    .extracting(SeenOrder::getStatus, SeenOrder::getCharge, SeenOrder::getReason)
-                    .containsExactly(
-                            "stuck", "uncharged", down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
-            // Once a booking has been asked for, a cancellation needs the fences at both providers.
-            boolean waits = verb.equals("cancel") && operation.equals("book");
-            assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(waits ? 503 : 202);
-            // A replay may have to wait for two of a void's attempts.
-            shop.idle(130);
-            assertThat(shop.read(order).getStatus()).isEqualTo(verb.equals("cancel") && !waits ? "cancelled" : "stuck");
-            shop.heal();
-            shop.idle(70);
-            assertThat(shop.read(order).getStatus()).isEqualTo(verb.equals("cancel") ? "cancelled" : "stuck");
-            assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
-        });
+                assertThat(shop.read(order))
+                        .extracting(SeenOrder::getStatus, SeenOrder::getCharge, SeenOrder::getReason)
+                        .containsExactly(
+                                "stuck",
+                                "uncharged",
+                                down == PAYMENT ? "payment_unavailable" : "warehouse_unavailable");
+                // Once a booking has been asked for, a cancellation needs the fences at both providers.
+                boolean waits = verb.equals("cancel") && operation.equals("book");
+                assertThat(shop.intervene(verb, order).getHttpStatus()).isEqualTo(waits ? 503 : 202);
+                // A replay may have to wait for two of a void's attempts.
+                shop.idle(130);
+                assertThat(shop.read(order).getStatus())
+                        .isEqualTo(verb.equals("cancel") && !waits ? "cancelled" : "stuck");
+                shop.heal();
+                shop.idle(70);
+                assertThat(shop.read(order).getStatus()).isEqualTo(verb.equals("cancel") ? "cancelled" : "stuck");
+                assertThat(shop.read(order).getHold()).isNotEqualTo("unknown");
+            });
+        }
     }
 
     @Test

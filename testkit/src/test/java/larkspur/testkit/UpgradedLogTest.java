@@ -1,9 +1,12 @@
 package larkspur.testkit;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.util.List;
 import java.util.stream.Stream;
+import larkspur.storage.Corruption;
 import larkspur.storage.GroupLog;
 import larkspur.storage.SharedLog;
 import larkspur.storage.Worker;
@@ -88,16 +91,18 @@ class UpgradedLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the folder is as if the node had stopped then", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "the folder is as if the node had stopped then", withExceptions = KnownFailure.class)
     void soIsAnOldLogThatIsLaterThanEveryCheckpoint() {
         stopWithAnOld("log", 0.1);
-        assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("log");
+        Throwable refusal = catchThrowableOfType(Corruption.class, () -> office.cluster.start(2));
+        KnownFailure.of(() -> assertThat(refusal).hasMessageContaining("log"));
     }
 
     @Test
-    @ExpectedToFail(value = "the two meet, and nothing else names them", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "the two meet, and nothing else names them", withExceptions = KnownFailure.class)
     void andAnOldLogBesideStoresThatAreAsOld() {
         stopWithOld(List.of("log", "stores"), 30);
-        assertThatThrownBy(() -> office.cluster.start(2)).hasMessageContaining("log");
+        Throwable refusal = catchThrowableOfType(Corruption.class, () -> office.cluster.start(2));
+        KnownFailure.of(() -> assertThat(refusal).hasMessageContaining("log"));
     }
 }
