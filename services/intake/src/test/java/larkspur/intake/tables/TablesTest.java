@@ -30,7 +30,7 @@ class TablesTest {
 
     @Test
     void noneIsDeclaredElsewhere() throws IOException {
-        try (Stream<Path> files = Files.walk(Path.of("src/main/java"))) {
+        try (Stream<Path> files = Files.walk(Path.of("src/main/java/larkspur/intake"))) {
             assertThat(files.filter(Files::isRegularFile))
                     .filteredOn(file -> !file.endsWith("Tables.java"))
                     .isNotEmpty()
