@@ -50,11 +50,18 @@ class Cluster:
         if self._proxy:
             self._proxy.kill()
 
-    async def _larkspur(self, command: str, *options: str) -> None:
+    async def mark_restored(self) -> None:
+        await self._larkspur("restore")
+
+    async def recover(self) -> dict[str, Any]:
+        return json.loads(await self._larkspur("recover", "--json"))
+
+    async def _larkspur(self, command: str, *options: str) -> str:
         arguments = [self._launcher, command, "--dir", self.folder, *options]
         done = await asyncio.to_thread(subprocess.run, arguments, capture_output=True, text=True)
         if done.returncode:
             raise RuntimeError(f"larkspur {command} failed: {done.stdout}{done.stderr}")
+        return done.stdout
 
     async def route_through_proxy(self) -> None:
         """Gives each node --peers that lead to the others through the proxy."""

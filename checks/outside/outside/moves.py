@@ -96,7 +96,7 @@ class Moves:
     async def destroy_and_crash(self) -> None:
         """A survivor restarts in mid-repair, so that its groups wait for a node which will never answer."""
         name = "a node destroyed, and a survivor killed"
-        async with self._faults.fault(name, leaves_majority=False, restarts_most=True) as node:
+        async with self._faults.fault(name, leaves_majority=False) as node:
             await self._destroy(node)
             await self._await_state([node], "lost")
             survivor = self._dice.choice([other for other in await self._in_mid_move() if other != node])
@@ -129,7 +129,7 @@ class Moves:
         view = await self._await("an answer", "/v1/cluster", bool)
         holders = [node["id"] for node in view["nodes"] if "directory" in (r["service"] for r in node["replicas"])]
         nodes = self._dice.sample(holders, 2)
-        async with self._faults.fault("the directory down", victims=nodes, leaves_majority=False, restarts_most=True):
+        async with self._faults.fault("the directory down", victims=nodes, leaves_majority=False):
             await self._cluster.stop(nodes)
             await asyncio.sleep(REPAIR_AFTER_S + 3)
             for node in nodes:

@@ -132,7 +132,7 @@ class NodeFaults:
     async def _lose_a_witness(self, name: str, keep_copy: bool) -> None:
         """Two nodes accept orders alone. One crashes, and the other forgets and meets the node that never heard."""
         name += ", one node behind and one dead"
-        async with self.fault(name, leaves_majority=False, restarts_most=True) as behind:
+        async with self.fault(name, leaves_majority=False) as behind:
             forgetful, dead = self._dice.sample([(behind + step) % len(self._cluster.members) for step in (1, 2)], 2)
             copy = await self._copy(forgetful) if keep_copy else None
             self._cluster.cut(self._links_from(behind) + self._links_to(behind))
@@ -155,10 +155,8 @@ class NodeFaults:
     ) -> contextlib.AbstractAsyncContextManager[int]:
         """Strikes at once the node whose replicas are `moving`, or else any node after a pause."""
         if moving is None:
-            return self.fault(name, leaves_majority=not of_all, restarts_all=of_all)
-        return self.fault(
-            f"{name}, in mid-move", [moving], not of_all, moves_leaders=True, at_once=True, restarts_all=of_all
-        )
+            return self.fault(name, leaves_majority=not of_all)
+        return self.fault(f"{name}, in mid-move", [moving], not of_all, moves_leaders=True, at_once=True)
 
     @contextlib.asynccontextmanager
     async def fault(
@@ -169,8 +167,6 @@ class NodeFaults:
         moves_leaders: bool = False,
         planned: str | None = None,
         at_once: bool = False,
-        restarts_all: bool = False,
-        restarts_most: bool = False,
     ) -> AsyncIterator[int]:
         """Draws a victim unless some are named. No shard counts as spared if other nodes may lose leaders too."""
         if not at_once:
@@ -184,8 +180,7 @@ class NodeFaults:
         yield victims[0] if victims else -1
         trouble = await self._cluster.await_ready()
         await asyncio.sleep(1)
-        fault = Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned)
-        self._recorder.add(fault._replace(restarts_all=restarts_all, restarts_most=restarts_most))
+        self._recorder.add(Fault(name, start, time.time(), True, leaves_majority, victims, spared, planned))
         self._recorder.add(Probe("D1", not trouble, f"after '{name}' on {victims} at {start:.3f}: {trouble}"))
         if trouble:
             raise RuntimeError(f"the cluster did not recover from '{name}' on {victims}: {trouble}")

@@ -13,8 +13,9 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any, NamedTuple, Self
 
-FORMAT = 1
-CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "ship_to", "close", "of")
+FORMAT = 2
+CONTENTS = ("customer", "amount", "currency", "payment_token", "lines", "ship_to", "close", "of", "reason")
+NO_INTENT = -1  # of an order that shows no basket
 FINAL = ("confirmed", "rejected", "cancelled")
 
 
@@ -60,7 +61,7 @@ class View(NamedTuple):
 
     @classmethod
     def of(cls, order: dict[str, Any]) -> Self:
-        intent = int(order["ship_to"]["line1"].split()[0])
+        intent = int(order["ship_to"]["line1"].split()[0]) if order["ship_to"] else NO_INTENT
         return cls(*(order[name] for name in cls._fields[:-2]), intent, digest(order))
 
 
@@ -96,15 +97,14 @@ class Fault(NamedTuple):
     # For faults that overlap: the shards with a replica on a victim, and the victims of the others.
     struck: Sequence[int] | None = None
     other_victims: Sequence[int] = ()
-    restarts_all: bool = False  # no node stayed up, so none can tell whether its disk is old
-    restarts_most: bool = False  # of some shards' replicas, which may have committed without the one that stayed up
 
 
 class Restore(NamedTuple):
-    """Every node's folder was copied just after the first time, and put back at the second."""
+    """The folders were copied just after the first time, and put back at the second. `recover` began at the third."""
 
     copied_at: float
     restored_at: float
+    recovering_at: float
 
 
 class Letter(NamedTuple):
@@ -160,6 +160,7 @@ class Entry(NamedTuple):
     tracking_number: str | None = None
     fault: str | None = None
     expires: float = math.inf  # of a hold
+    position: str | None = None  # of its caller, unless the call was turned away
 
     @classmethod
     def of(cls, line: dict[str, Any]) -> Self:
@@ -167,7 +168,9 @@ class Entry(NamedTuple):
         extras = line.get("undone", []), line.get("tracking_number"), line.get("fault")
         expires = datetime.fromisoformat(line["expires_at"]).timestamp() if "expires_at" in line else math.inf
         contents = {name: line["contents"][name] for name in CONTENTS if name in line["contents"]}
-        return cls(*_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras, expires)
+        return cls(
+            *_shared(line[name] for name in cls._fields[:6]), *times, contents, *extras, expires, line.get("position")
+        )
 
 
 class Setup(NamedTuple):
@@ -227,6 +230,7 @@ class Record:
     events: list[Event] = field(default_factory=list)
     shard: int | None = None  # if it holds only that shard's customers
     restores: list[Restore] = field(default_factory=list)
+    returned: set[str] = field(default_factory=set)  # orders that a recovery brought back without their baskets
 
     @classmethod
     def of(cls, facts: Iterable[Fact], ledger: Iterable[Entry] = (), shard: int | None = None) -> Self:

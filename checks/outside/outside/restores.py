@@ -11,6 +11,7 @@ from .trial import CAPACITY_LIMITS, Trial
 
 BUDGET_S = 6  # short, so that the copy holds stuck orders
 ENDING_S = 12  # for the gates to open, and the copy's orders to end
+CLOSED_S = 2  # in which shoppers try the shards before `recover`
 Owned = tuple[str, str]  # a customer and an order
 
 
@@ -40,16 +41,16 @@ WAREHOUSE_RULES = _rules(
 
 
 async def play_restores(trial: Trial) -> None:
-    """The providers are healthy at the first restore. At the second they are down, so nodes can't ask them at once."""
+    """The providers are down when the second recovery begins. The third time, the operator forgets `restore`."""
     await trial.providers.put("settings", {"key_lifetime_s": 1})
-    for providers_down_s in (0, 4):
-        await _restore(trial, providers_down_s)
+    for providers_down_s, marked in ((0, True), (4, True), (0, False)):
+        await _restore(trial, providers_down_s, marked)
     for name, provider in (("payment", trial.providers.payment), ("warehouse", trial.providers.warehouse)):
         collapses = (await provider.get("stats"))["collapses"]
         trial.recorder.add(Probe("P21", not collapses, f"{name} collapsed {collapses} times"))
 
 
-async def _restore(trial: Trial, providers_down_s: float) -> None:
+async def _restore(trial: Trial, providers_down_s: float, marked: bool) -> None:
     cluster, client, providers = trial.cluster, trial.client, trial.providers
     await providers.payment.put("faults", PAYMENT_RULES)
     await providers.warehouse.put("faults", WAREHOUSE_RULES)
@@ -67,21 +68,32 @@ async def _restore(trial: Trial, providers_down_s: float) -> None:
     await _replay_or_cancel(trial, stuck)
     await asyncio.sleep(ENDING_S)
 
-    async with trial.nodes.fault("all nodes restored", victims=(), leaves_majority=False, restarts_all=True):
+    async with trial.nodes.fault(
+        "all nodes restored" if marked else "all nodes rolled back", victims=(), leaves_majority=False
+    ):
         await cluster.stop(copies)
         for node, copy in copies.items():
             await asyncio.to_thread(shutil.rmtree, cluster.data_dir(node))
             copy.rename(cluster.data_dir(node))
+        restored_at, accepted = time.time(), [(intent,) for intent in trial.shoppers.accepted]
+        if marked:
+            await cluster.mark_restored()
         await providers.put("settings", CAPACITY_LIMITS)
         await providers.put("faults", [{"fault": "refuse"}] if providers_down_s else [])
-        trial.recorder.add(Restore(copied_at, time.time()))
         for node in copies:
             cluster.start(node)
         looks = asyncio.gather(_each(stuck + waiting, client.read), _replay_or_cancel(trial, stuck))
         await cluster.await_ready()
+        await asyncio.sleep(CLOSED_S)
+        trial.recorder.add(Restore(copied_at, restored_at, time.time()))
+        recovery = asyncio.create_task(cluster.recover())
         await asyncio.sleep(providers_down_s)
         await providers.put("faults", [])
+        report = await recovery
+        whole = len(report["recovered_shards"]) == len(report["shards"]) and not report["unanswered_shards"]
+        trial.recorder.add(Probe("D17", whole, f"`recover` did not recover every shard: {report}"))
         await looks
+    await _each(accepted, client.place)
     await asyncio.sleep(ENDING_S)
     await _each(stuck + waiting, client.read)
 
@@ -96,13 +108,13 @@ async def _replay_or_cancel(trial: Trial, orders: list[Owned]) -> None:
     await _each((owned for owned in orders if verbs[owned[1]]), act)
 
 
-async def _each(orders: Iterable[Owned], request: Callable[[str, str], Awaitable]) -> None:
+async def _each(arguments: Iterable[tuple], request: Callable[..., Awaitable]) -> None:
     """Repeats each request until it is decided, so that some arrive as soon as a shard answers again."""
-    left, deadline = iter(orders), time.monotonic() + 30
+    left, deadline = iter(arguments), time.monotonic() + 60
 
     async def work() -> None:
-        for order in left:
-            while time.monotonic() < deadline and not (call := await request(*order)).views and call.code in UNDECIDED:
+        for each in left:
+            while time.monotonic() < deadline and not (call := await request(*each)).views and call.code in UNDECIDED:
                 await asyncio.sleep(0.1)
 
     await asyncio.gather(*(work() for _ in range(16)))

@@ -199,9 +199,7 @@ async def _poison(trial: Trial) -> None:
     await trial.cluster.down()
     await trial.cluster.up()
     await asyncio.sleep(3)
-    trial.recorder.add(
-        Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False, restarts_all=True)
-    )
+    trial.recorder.add(Fault("down and up", start, time.time(), on_nodes=True, leaves_majority=False))
 
 
 # The lanes run side by side, and each lane's scenarios in turn.
@@ -231,7 +229,7 @@ LANES = (
     (
         Scenario("twins", partial(play_twins, copied=True), nodes=4),
         Scenario("replaced", partial(play_twins, copied=False), nodes=4),
-        Scenario("restore", play_restores, meddling=False, balances=False, budget_s=BUDGET_S),
+        Scenario("restore", play_restores, meddling=False, budget_s=BUDGET_S),
         Scenario("holds", play_holds, meddling=False, balances=False),
         Scenario("smoke", _smoke, rate=50, linger_s=5, promises=UNTIMED_PROMISES),
     ),

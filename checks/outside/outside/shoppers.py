@@ -20,6 +20,7 @@ class Shoppers:
     def __init__(self, client: Client, recorder: Recorder, seed: str, skew: float, linger_s: float) -> None:
         self.customers: set[str] = set()
         self.recent: deque[View] = deque(maxlen=1000)
+        self.accepted: deque[Intent] = deque(maxlen=1000)
         self.most_late_s = 0.0
         self._client = client
         self._recorder = recorder
@@ -62,6 +63,7 @@ class Shoppers:
             tasks.create_task(self._client.walk(customer, limit=3, pages=1))
         if view := await self._place(intent, tries=1 if dice.random() < 0.1 else 6):
             self.recent.append(view)
+            self.accepted.append(intent)
             await self._look(dice, view)
 
     async def _place(self, intent: Intent, respelled: bool = False, delay_s: float = 0, tries: int = 6) -> View | None:

@@ -37,7 +37,7 @@ class Scenario:
     archive_after_s: int | None = None
     meddling: bool = True
     feed: bool = False
-    balances: bool = True  # the providers' counts, which expired holds and forgotten orders leave uneven for good
+    balances: bool = True  # the providers' counts, which expired holds leave uneven for good
     backlog_limit: int = 5_000_000
     budget_s: int = 900
     key_window_s: int = 86_400

@@ -76,7 +76,7 @@ async def thaw_after_the_twin(trial: Trial, twin: Twin) -> None:
     """Only a leader and the twin hold some orders. Both die, and the two processes that never heard of them wake."""
     cluster, node = trial.cluster, twin.node
     name = "a node thawed after its twin died"
-    async with trial.nodes.fault(name, victims=(), leaves_majority=False, restarts_most=True):
+    async with trial.nodes.fault(name, victims=(), leaves_majority=False):
         shards = [shard["nodes"] for shard in (await trial.client.ask("/v1/topology"))["shards"]]
         leader, *followers = trial.dice.choice([nodes for nodes in shards if node in nodes[1:]])
         (follower,) = set(followers) - {node}

@@ -15,7 +15,7 @@ import (
 )
 
 // The lines written here are the facts of outside/record.py, with their fields in its order.
-const format = 1
+const format = 2
 
 // Fields are in alphabetical order, so that a digest comes out as the judge's does.
 type Line struct {

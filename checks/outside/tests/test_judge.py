@@ -51,6 +51,7 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("P15", "claims", [read(5, "bad", **REJECTED | {"reason": "payment_declined"})]),
     ("P15", "claims", [read(1.3, "good", version=2, charge="unknown")]),
     ("P6", "went back", [read(5, "good", **CONFIRMED | {"version": 10, "charge": "unknown"})]),
+    ("P15", "claims", [read(33, "slow", **STUCK | {"version": 5, "status": "cancelled"})]),
     ("P15", "denies", [read(3.25, "bad", **REJECTED)]),
     ("P15", "denies", [read(2.5, "good", **CONFIRMED | {"charge": "uncharged"})]),
     ("P16", "partly done", [entry("good", "release", 5, undone=[21])]),
@@ -81,8 +82,8 @@ ADDED: list[tuple[str, str, list[Call | Entry | Fault | Letter]]] = [
     ("D3", "ended early", [call("wait", 11.1, view("slow"), order="slow", after_version=1, wait_s=2)]),
     ("D3", "went on", [call("wait", 17, view("slow"), order="slow", after_version=1, wait_s=9, end=26)]),
     ("D4", "a key was sent", [entry("good", "authorize", 5, key="key-20", executed=False)]),
-    ("D5", "turned_down", [call("cancel", 33, order="slow", status=409, code="turned_down")]),
-    ("D5", "booked", [call("cancel", 33, order="slow", status=409, code="booked")]),
+    ("D5", "an answer", [call("cancel", 33, order="slow", status=409, code="turned_down")]),
+    ("D5", "an answer", [call("cancel", 33, order="slow", status=409, code="booked")]),
     ("D5", "an answer", [call("read", 5, order="good", status=500, code="internal_error")]),
 ]
 
@@ -124,20 +125,19 @@ class JudgeTest(unittest.TestCase):
                 record.calls.append(unavailable(4.05, end=4.2)._replace(intent=key))
                 self.assertEqual(excused, "D11" not in judge(record).stories)
 
-    def test_a_restart_of_most_replicas_excuses_an_unknown_charge_only_after_the_wait(self) -> None:
-        def is_honest(took_s: float = 2, **changes: object) -> bool:
-            record = honest_record()
-            fault = Fault("two nodes", 1.2, 3, True, leaves_majority=False, restarts_most=True)
-            record.faults.append(fault._replace(**changes))
-            record.calls.append(read(1.25, "good", version=2, charge="unknown")._replace(end=1.25 + took_s))
-            return "P15" not in judge(record).broken
+    def test_no_restart_excuses_an_unknown_charge(self) -> None:
+        record = honest_record()
+        record.faults.append(Fault("SIGKILL of all nodes", 1.2, 3, True, leaves_majority=False))
+        record.calls.append(read(1.25, "good", version=2, charge="unknown")._replace(end=3.5))
+        self.assert_caught(record, "P15", "claims")
 
-        self.assertTrue(is_honest())
-        self.assertFalse(is_honest(took_s=1.9))
-        self.assertFalse(is_honest(restarts_most=False))
-        self.assertFalse(is_honest(spared=[0]))
-        self.assertFalse(is_honest(start=0.2, end=0.9))
-        self.assertFalse(is_honest(start=5, end=6))
+    def test_a_provider_in_trouble_excuses_only_a_cancellation_that_has_waited_for_its_note(self) -> None:
+        for kind, took_s, excused in (("cancel", 2, True), ("cancel", 0.1, False), ("read", 2, False)):
+            with self.subTest(kind=kind, took_s=took_s):
+                record = honest_record()
+                record.ledger.append(entry("slow", "void", 33, executed=False, result="refused", fault="refuse"))
+                record.calls.append(call(kind, 33, order="slow", status=503, code="unavailable", end=33 + took_s))
+                self.assertEqual(excused, "D5" not in judge(record).broken)
 
     def test_added_lines_are_caught(self) -> None:
         for number, (promise, words, lines) in enumerate(ADDED):

@@ -8,20 +8,19 @@ import unittest
 from outside.judge import examine_the_forgotten
 from outside.judge.restores import without_the_forgotten
 from outside.judge.verdicts import Verdicts
-from outside.record import Call, Entry, Fault, Intent, Record, Restore, Stock, digest
+from outside.record import NO_INTENT, Call, Entry, Fault, Intent, Record, Restore, digest
 
 from .story import CONFIRMED, REJECTED, STUCK, call, entry, honest_record, intent, read, view
 from .test_judge import judge
 
-UNCHECKED = STUCK | {"version": 10, "status": "replaying", "replays": 1, "hold": "unknown", "charge": "unknown"}
 RETRACED = CONFIRMED | {"version": 11, "replays": 1}
 
 
 def restored_record() -> Record:
     record = honest_record()
-    record.restores.append(Restore(40.5, 50))
-    record.faults.append(Fault("all nodes restored", 49, 55, True, leaves_majority=False, restarts_all=True))
-    record.calls += [read(47, "slow", replays=1, **CONFIRMED), read(52, "slow", **UNCHECKED)]
+    record.restores.append(Restore(40.5, 50, 50.5))
+    record.faults.append(Fault("all nodes restored", 49, 55, True, leaves_majority=False))
+    record.calls += [read(47, "slow", replays=1, **CONFIRMED), read(52, "slow", **RETRACED)]
     next(each for each in record.calls if each.kind == "audit").views[0] = view("slow", **RETRACED)
     return record
 
@@ -69,13 +68,26 @@ FORGOTTEN_WRONGS: list[tuple[str, str, list[Call | Entry | Intent]]] = [
 ]
 
 
+def came_back(placed_at: float) -> Record:
+    """The fourth body was authorized. It is back without its basket, and cancelled."""
+    record = restored_record()
+    ending = {"version": 20, "status": "cancelled", "step": "done", "hold": "none"}
+    bare = LATE._replace(intent=NO_INTENT, digest=0, **ending)
+    hold = late("authorize", placed_at + 0.1)
+    note = late("void", 51, executed=False, result="nothing", contents={"reason": "cancelled"}, position="1")
+    record.ledger += [hold, note, late("void", 52, undone=[hold.seq])]
+    record.calls += [call("place", placed_at, LATE, intent=3), call("place", 56, bare, intent=3, replayed=True)]
+    next(each for each in record.calls if each.kind == "audit").views.insert(0, bare)
+    return record
+
+
 def broken(record: Record) -> set[str]:
     """Leaves out C2, since this record has only one ending."""
     return set(judge(without_the_forgotten(record)).broken) - {"C2"}
 
 
 class RestoreTest(unittest.TestCase):
-    def test_an_order_may_go_back_to_its_copy_and_claim_nothing(self) -> None:
+    def test_a_recovered_order_shows_what_the_providers_did(self) -> None:
         self.assertEqual(set(), broken(restored_record()))
 
     def test_a_forgotten_replay_is_counted_again_when_its_order_leaves_stuck(self) -> None:
@@ -99,23 +111,38 @@ class RestoreTest(unittest.TestCase):
                 stories = before_the_restore(*facts).stories[promise]
                 self.assertTrue(any(story.startswith(heading) for story in stories), stories)
 
-    def test_a_forgotten_replay_explains_only_a_hold_of_the_forgotten_time(self) -> None:
-        for at, caught in ((41.5, False), (56, True)):
-            record = restored_record()
-            record.ledger = [line for line in record.ledger if line.order != "slow"]
-            for start in (10.5, at, 60):
-                hold = entry("slow", "authorize", start)
-                record.ledger += [hold, entry("slow", "void", start + 0.2, undone=[hold.seq])]
-            stories = judge(without_the_forgotten(record)).stories["P3"]
-            self.assertEqual(caught, any(story.startswith("authorize twice") for story in stories))
-
-    def test_an_order_accepted_after_the_copy_may_be_lost_with_its_goods(self) -> None:
+    def test_a_restore_explains_no_further_hold(self) -> None:
         record = restored_record()
-        record.calls.append(call("place", 46, view("slow", id="late", intent=3), intent=3))
-        record.calls.append(call("read", 56, order="late", status=404, code="not_found"))
-        record.ledger.append(entry("late", "reserve", 46.5))
-        record.stock = [Stock("TEAPOT", 10, 7)]
-        self.assertEqual(set(), broken(record))
+        record.ledger = [line for line in record.ledger if line.order != "slow"]
+        for start in (10.5, 41.5, 60):
+            hold = entry("slow", "authorize", start)
+            record.ledger += [hold, entry("slow", "void", start + 0.2, undone=[hold.seq])]
+        self.assertIn("P3", broken(record))
+
+    def test_an_order_accepted_after_the_copy_may_be_lost_only_if_no_provider_heard_of_it(self) -> None:
+        for line, caught in (
+            (late("authorize", 46, executed=False, result="refused"), False),
+            (late("authorize", 46, executed=False, result="declined", position="1"), True),
+            (late("authorize", 46), True),
+        ):
+            record = restored_record()
+            record.calls += [ACCEPTED, call("read", 56, order="late", status=404, code="not_found")]
+            record.ledger.append(line)
+            self.assertEqual(caught, "P2" in broken(record))
+
+    def test_only_an_order_accepted_after_the_copy_may_lose_its_basket(self) -> None:
+        self.assertEqual(set(), broken(came_back(45)))
+        self.assertIn("P19", broken(came_back(40.2)))
+
+    def test_the_key_of_an_order_that_came_back_makes_no_second_one(self) -> None:
+        record = came_back(45)
+        record.calls.append(call("place", 57, LATE._replace(id="twin"), intent=3))
+        self.assertIn("P17", broken(record))
+
+    def test_a_shard_may_not_answer_before_its_recovery(self) -> None:
+        record = restored_record()
+        record.calls.append(read(50.2, "good", **CONFIRMED))
+        self.assertEqual({"D17"}, broken(record))
 
     def test_an_order_of_the_copy_may_not_be_lost(self) -> None:
         for line in (entry("early", "authorize", 40.2), entry("newer", "authorize", 56)):
@@ -146,21 +173,19 @@ class RestoreTest(unittest.TestCase):
 
     def test_a_status_from_before_the_copy_may_not_go_back(self) -> None:
         record = restored_record()
-        record.calls.append(read(53, "slow", **UNCHECKED | {"version": 11, "status": "pending"}))
+        record.calls.append(read(53, "slow", **RETRACED | {"version": 12, "status": "pending"}))
         self.assertIn("P6", broken(record))
 
     def test_a_forgotten_version_may_not_be_undercut_or_used_again(self) -> None:
         for version in (5, 9):
             record = restored_record()
-            record.calls.append(read(51, "slow", **UNCHECKED | {"version": version}))
-            self.assertIn("went back across a restore", judge(without_the_forgotten(record)).stories["P6"][0])
+            record.calls.append(read(51, "slow", **RETRACED | {"version": version, "replays": 2}))
+            stories = judge(without_the_forgotten(record)).stories["P6"]
+            self.assertTrue(any("went back across a restore" in story for story in stories))
 
-    def test_a_cancellation_that_a_provider_heard_of_may_not_be_forgotten(self) -> None:
+    def test_no_cancellation_may_be_forgotten(self) -> None:
         record = restored_record()
         record.calls.append(read(48, "slow", **STUCK | {"version": 10, "status": "cancelled"}))
-        stories = judge(without_the_forgotten(record)).stories
-        self.assertFalse(any("ended otherwise" in story for story in stories["P6"]))
-        record.ledger.append(entry("slow", "unbook", 48, executed=False, result="nothing"))
         stories = judge(without_the_forgotten(record)).stories
         self.assertTrue(any("ended otherwise" in story for story in stories["P6"]))
 

@@ -54,7 +54,6 @@ def _with_reach(fault: Fault, faults: list[Fault], glances: list[Glance]) -> Fau
         leaves_majority=all(placement.keeps_majority(before.shards[s], {*fault.victims, *others}) for s in struck),
         spared=[shard for shard in spared if not others & set(before.shards[shard])],
         struck=struck,
-        restarts_all=any(set(before.shards[shard]) <= {*fault.victims, *others} for shard in struck),
         other_victims=sorted(others),
     )
 

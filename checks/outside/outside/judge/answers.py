@@ -6,21 +6,20 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 from ..record import FINAL, Call, View, digest, total
-from .evidence import Evidence, Order, Sighting, group
-from .limits import RETURN_S, STALL_LIMIT_S, STATUS_LAG_S
+from .evidence import DECIDING_RESULTS, Evidence, Order, Sighting, group
+from .limits import NOTE_WAIT_S, RETURN_S, STALL_LIMIT_S, STATUS_LAG_S
 from .verdicts import Verdicts
 
 STEPS = {"payment": 0, "stock": 1, "shipping": 2, "done": 3}
 CHARGES = {"uncharged": 0, "charging": 1, "charged": 2, "failed": 2}
 REFUSALS = ("backlog_full", "storage_full")
-VERDICTS_THAT_BAR_A_CANCELLATION = {"turned_down": ("declined", "out_of_stock", "undeliverable"), "booked": ("booked",)}
 DOCUMENTED = {
     "place": {(202, None), (422, "key_reused"), (503, "backlog_full"), (503, "storage_full")},
     "foreign": {(404, "not_found")},
     "forbidden": {(403, "forbidden")},
     "replay": {(202, None)},
     "replay_all": {(202, None)},
-    "cancel": {(202, None), (409, "not_stuck"), (409, "turned_down"), (409, "booked")},
+    "cancel": {(202, None), (409, "not_stuck")},
 }
 UNDECIDED = {(0, None), (503, "unavailable"), (503, "overloaded")}
 LACKING = "a listing lacks an order that was shown before it began"
@@ -65,14 +64,9 @@ def _failed_charges(order: Order, until: float) -> int:
     return sum(since <= entry.at < until and entry.result in ("no_hold", "declined") for entry in order.entries)
 
 
-def _charge_may_follow(a: str, b: str) -> bool:
-    """`unknown` claims nothing, and the states on either side of it are still compared with each other."""
-    return a != "charged" if b == "unknown" else a == "unknown" or CHARGES[a] <= CHARGES[b]
-
-
 def _may_follow(a: View, b: View, failed_charges: int) -> bool:
     charged_again = (a.charge, b.charge) == ("failed", "charging") and b.replays > a.replays
-    if b.version < a.version or not (charged_again or _charge_may_follow(a.charge, b.charge)):
+    if b.version < a.version or not (charged_again or CHARGES.get(a.charge, 0) <= CHARGES.get(b.charge, 0)):
         return False
     if (b.replays, STEPS[b.step], b.attempt) < (a.replays, STEPS[a.step], a.attempt) or STEPS[b.step] < STEPS[a.step]:
         return False
@@ -199,12 +193,28 @@ def operators_are_obeyed(evidence: Evidence, verdicts: Verdicts) -> None:
                 verdicts.expect("P13", end.status != "stuck", "stuck at the end", end)
             asked = evidence.replays_asked(order)
             for seen in order.sightings:
-                if seen.view.replays > 1:
+                replays = seen.view.replays - _ended_by_a_recovery(evidence, order, seen)
+                if replays > 1:
                     most = sum(call.start < seen.end for call in asked)
-                    verdicts.expect("P13", seen.view.replays <= most, "more replays than were asked for", most, seen)
-                for verb, done in (("replay", seen.view.replays), ("cancel", seen.view.status == "cancelled")):
+                    verdicts.expect("P13", replays <= most, "more replays than were asked for", most, seen)
+                cancelled = seen.view.status == "cancelled" and order.id not in evidence.record.returned
+                for verb, done in (("replay", replays > 0), ("cancel", cancelled)):
                     if done:
                         verdicts.expect("P13", evidence.asked(verb, order) < seen.end, f"nobody asked to {verb}", seen)
+
+
+def _ended_by_a_recovery(evidence: Evidence, order: Order, seen: Sighting) -> bool:
+    """Recovery ends a stuck order whose call in doubt had decided it, and counts that as a replay."""
+    decided = order.first(*DECIDING_RESULTS)
+    return seen.view.status in FINAL and any(decided < r.recovering_at < seen.end for r in evidence.record.restores)
+
+
+def restored_shards_stay_closed(evidence: Evidence, verdicts: Verdicts) -> None:
+    for restore in evidence.record.restores:
+        for call in evidence.record.calls:
+            if restore.restored_at < call.start and call.end < restore.recovering_at and call.status:
+                closed = call.status in (403, 503) and call.code not in REFUSALS
+                verdicts.expect("D17", closed, "a restored shard answered before `recover`", call)
 
 
 def letters_are_needed(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -235,25 +245,29 @@ def answers_are_documented(evidence: Evidence, verdicts: Verdicts) -> None:
         if call.status:
             known = answer in UNDECIDED or answer in DOCUMENTED.get(call.kind, {(200, None)})
             verdicts.expect("D5", known, "an answer that this request should not get", call)
-        if call.code in VERDICTS_THAT_BAR_A_CANCELLATION:
-            restarted = any(fault.restarts_all and fault.start < call.end for fault in evidence.node_faults)
-            barred = evidence.orders[call.order].first(*VERDICTS_THAT_BAR_A_CANCELLATION[call.code]) < call.end
-            verdicts.expect("D5", restarted and barred, f"{call.code} with no restart of all or no such verdict", call)
 
 
 def unavailable_has_a_cause(evidence: Evidence, verdicts: Verdicts) -> None:
     """This also times the return from a fault that left no majority."""
-    faults = evidence.record.faults
-    cold_at = min((fault.start for fault in faults if fault.restarts_all), default=math.inf)
-    # After a restart of all nodes, an answer may need a provider.
-    causes = [fault for fault in faults if fault.on_nodes or fault.name == "archive away"]
-    troubles = sorted(entry.received for entry in evidence.record.ledger if entry.fault and entry.received > cold_at)
+    causes = [fault for fault in evidence.record.faults if fault.on_nodes or fault.name == "archive away"]
+    troubles = sorted(entry.received for entry in evidence.record.ledger if entry.fault)
     for call in evidence.record.calls:
         if call.code == "unavailable":
             since = call.start - STALL_LIMIT_S
             caused = any(fault.start < call.end and since < fault.end for fault in causes)
-            caused = caused or bisect_left(troubles, call.start - RETURN_S) < bisect_left(troubles, call.end)
+            troubled = bisect_left(troubles, call.start - RETURN_S) < bisect_left(troubles, call.end)
+            caused = caused or (troubled and _awaits_a_note(evidence, call))
             verdicts.expect("D5", caused, "unavailable with no fault to explain it", call)
+
+
+def _awaits_a_note(evidence: Evidence, call: Call) -> bool:
+    """Only a cancellation needs a provider for its answer. While it waits, its order can't be replayed."""
+    if call.kind not in ("cancel", "replay"):
+        return False
+    order = evidence.orders[call.order]
+    noted = any(not note.fault and note.at < call.start - STATUS_LAG_S for note in order.notes())
+    unnoted = evidence.asked("cancel", order) < call.end and not noted
+    return unnoted and (call.kind == "replay" or call.end - call.start >= NOTE_WAIT_S)
 
 
 CHECKS = (
@@ -265,6 +279,7 @@ CHECKS = (
     one_key_makes_one_order,
     orders_are_as_sent,
     operators_are_obeyed,
+    restored_shards_stay_closed,
     letters_are_needed,
     waits_end_in_time,
     answers_are_documented,

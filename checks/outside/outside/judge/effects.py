@@ -5,15 +5,14 @@ from collections.abc import Iterator
 from itertools import pairwise
 from typing import Any
 
-from ..record import FINAL, Entry, Fault, Intent, Record, total
-from .evidence import UNDO, Effect, Evidence, Order, Sighting, group
-from .limits import LOOK_UP_WAIT_S
+from ..record import FINAL, Intent, Record, total
+from .evidence import UNDO, Evidence, Order, Sighting, group
 from .restores import forgotten
 from .verdicts import Verdicts
 
 REJECTIONS = {"payment_declined": "declined", "out_of_stock": "out_of_stock", "undeliverable": "undeliverable"}
 ENDINGS = ("captured", "voided", "released", "unbooked", "cancel", "replay", *REJECTIONS.values())
-WITHOUT_EFFECT = ("refused", "throttled", "collapsed")
+WITHOUT_EFFECT = ("refused", "throttled", "collapsed", "fenced")
 
 
 def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -22,7 +21,7 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
             effects = order.effects[operation]
             if not effects:
                 continue
-            replays = _replays(evidence, order, effects[1:])
+            replays = _replays(evidence, order)
             apart = all(max(a.until, evidence.asked("replay", order)) < b.entry.at for a, b in pairwise(effects))
             verdicts.expect(promise, apart and len(effects) <= 1 + replays, f"{operation} twice", *order.entries)
             undos = [entry for entry in order.entries if entry.executed and entry.operation == UNDO[operation]]
@@ -34,22 +33,14 @@ def nothing_happens_twice(evidence: Evidence, verdicts: Verdicts) -> None:
         keyed = (entry for entry in order.entries if entry.operation in (*UNDO, "capture"))
         for entries in group(keyed, lambda entry: (entry.operation, entry.key)).values():
             entries.sort(key=lambda entry: entry.received)
-            harmless = all(_may_repeat(evidence, *pair) for pair in pairwise(entries))
+            harmless = all(entry.result in WITHOUT_EFFECT for entry in entries[:-1])
             verdicts.expect("D4", harmless, "a key was sent again after a call that was not refused", *entries)
 
 
-def _replays(evidence: Evidence, order: Order, further: list[Effect]) -> int:
-    """A restore takes back the count of replays. Each forgotten one explains one effect, of the forgotten time."""
-    if not order.audited:
-        return sum((call.status or 202) in (202, 503) for call in evidence.replays_asked(order))
-    unexplained = sum(forgotten(evidence.record.restores, entry.received, entry.received) for entry, _ in further)
-    return order.audited.replays + min(unexplained, len(evidence.forgotten_requests("replay", order)))
-
-
-def _may_repeat(evidence: Evidence, first: Entry, second: Entry) -> bool:
-    """A restored cluster can't learn of a forgotten call that had no effect."""
-    across = any(r.copied_at < first.received < r.restored_at < second.received for r in evidence.record.restores)
-    return first.result in WITHOUT_EFFECT or (across and not first.executed)
+def _replays(evidence: Evidence, order: Order) -> int:
+    if order.audited:
+        return order.audited.replays
+    return sum((call.status or 202) in (202, 503) for call in evidence.replays_asked(order))
 
 
 def status_is_honest(evidence: Evidence, verdicts: Verdicts) -> None:
@@ -80,10 +71,9 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
         yield "tracking_number"
     if view.status == "rejected" and order.first(REJECTIONS.get(view.reason, "")) > by:
         yield "rejected"
-    if view.charge == "unknown" and view.status not in ("rejected", "cancelled"):
-        if not any(_puts_in_doubt(evidence, fault, order, seen) for fault in evidence.node_faults):
-            yield "charge unknown, with no restart to explain it"
-    elif view.charge != "uncharged" and not confirmed:
+    if view.status == "cancelled" and not any(note.received <= by for note in order.notes()):
+        yield "a cancellation's note"
+    if view.charge not in (("charging", "charged", "failed") if confirmed else ("uncharged",)):
         yield "charge"
     for restore in evidence.record.restores:
         stood = any(hold.until > restore.restored_at for hold in order.effects["authorize"])
@@ -91,25 +81,15 @@ def _unfounded_claims(evidence: Evidence, order: Order, seen: Sighting) -> Itera
             yield "a hold that was voided before the restore"
 
 
-def _puts_in_doubt(evidence: Evidence, fault: Fault, order: Order, seen: Sighting) -> bool:
-    """The manual allows it once most replicas of the order's shard have restarted, and a read has waited in vain."""
-    if not (fault.start < seen.end and order.sent < fault.end):
-        return False
-    waited = seen.end - seen.start >= LOOK_UP_WAIT_S
-    struck = evidence.shard_of(seen.view.customer) not in fault.spared
-    return fault.restarts_all or (fault.restarts_most and struck and waited)
-
-
 def _false_denials(evidence: Evidence, order: Order, seen: Sighting) -> Iterator[str]:
     slack_s = evidence.slack_s
     view, before = seen.view, seen.start - slack_s
     if view.charge == "uncharged" and any(e.operation == "capture" and e.received < before for e in order.entries):
         yield "charge"
-    if view.status == "stuck" and view.charge == "unknown":
+    if view.status == "stuck" and view.charge != "uncharged":
         yield "that a stuck order is uncharged"
     if view.hold == "none":
         replayed_since = order.audited and order.audited.replays > view.replays
-        replayed_since = replayed_since or any(c.end > seen.start for c in evidence.forgotten_requests("replay", order))
         if not order.audited:
             replayed_since = any(call.end > seen.start for call in evidence.replays_asked(order))
         at_rest = view.status in ("stuck", *FINAL) and not replayed_since
@@ -196,6 +176,12 @@ def restores_meet_every_ending(evidence: Evidence, verdicts: Verdicts) -> None:
                 }
         for ending in ENDINGS:
             verdicts.expect("C2", ending in endings, f"no order of the copy met '{ending}' before the restore", restore)
+        repeats = (call for call in evidence.calls["place"] if call.views and call.start > restore.restored_at)
+        orders = (evidence.orders[call.views[0].id] for call in repeats)
+        met = any(
+            order.id in evidence.record.returned and forgotten([restore], order.sent, order.sent) for order in orders
+        )
+        verdicts.expect("C2", met, "no repeated key met an order that the restore had lost", restore)
 
 
 CHECKS = (

@@ -55,6 +55,10 @@ class Order:
         """When a provider first gave one of these results."""
         return min((entry.at for entry in self.entries if entry.result in results), default=math.inf)
 
+    def notes(self) -> list[Entry]:
+        """Those of its cancellation that a provider stored."""
+        return [entry for entry in self.entries if entry.position and entry.contents.get("reason") == "cancelled"]
+
     def latest(self) -> View | None:
         return self.audited or max((seen.view for seen in self.sightings), key=lambda view: view.version, default=None)
 

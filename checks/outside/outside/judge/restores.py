@@ -1,19 +1,16 @@
-"""What a cluster is held to after all its nodes were put back to a copy.
+"""What a cluster is held to after all its nodes were put back to a copy, and recovered.
 
-It may forget the orders that it accepted between the copy and the restore. Every other order may go back to an earlier
-status for a while. Its version may not go back, it must end as it was said to, and all that the providers did counts.
+Of the orders that it accepted between the copy and the restore, it may lose those that no provider heard of, and the
+baskets of the others. An open order may go back to an earlier status. A version may not go back, every order must end
+as it was said to, and all that the providers did counts.
 """
 
 import math
-import re
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import replace
 
-from ..record import FINAL, Call, Entry, Probe, Record, Restore, View
-
-UNDONE = ("unbooked", "released", "voided", "nothing")
-CANCELLING_UNDO = re.compile(r"-try\d{7,}$")
+from ..record import FINAL, NO_INTENT, Call, Intent, Probe, Record, Restore, View, digest
 
 
 def forgotten(restores: list[Restore], start: float, end: float) -> bool:
@@ -25,25 +22,25 @@ def without_the_forgotten(record: Record) -> Record:
     """Requests of a forgotten time stay in the record as unanswered, since they may explain what a provider did."""
     if not record.restores:
         return record
-    kept = [call for call in record.calls if not forgotten(record.restores, call.start, call.end)]
-    lost = _lost_orders(record) - {view.id for call in kept for view in call.views}
+    newer = _newer_than_a_copy(record)
+    lost = _lost_unheard(record, newer)
+    returned = _returned(record, newer)
+    intents = {intent.number: intent for intent in record.intents}
+    mended = [_with_baskets(call, returned, intents) for call in record.calls if call.order not in lost]
     calls, broken_walks = [], set()
-    for call in record.calls:
-        if call.order in lost:
-            continue
+    for call in mended:
         if call.walk in broken_walks or forgotten(record.restores, call.start, call.end):
             if call.walk is not None and call.views:
                 broken_walks.add(call.walk)  # its later pages follow a cursor that was forgotten
             call = _unanswered(call)
         calls.append(call)
-    reserved = _units_reserved([entry for entry in record.ledger if entry.order in lost])
     return replace(
         record,
         calls=calls,
-        probes=[*record.probes, *_judge_the_forgotten(record, lost)],
+        probes=[*record.probes, *_judge_the_forgotten(record.restores, mended, lost)],
         ledger=[entry for entry in record.ledger if entry.order not in lost],
         letters=[letter for letter in record.letters if not forgotten(record.restores, letter.start, letter.end)],
-        stock=[stock._replace(units=stock.units - reserved[stock.sku]) for stock in record.stock],
+        returned=set(returned),
     )
 
 
@@ -58,16 +55,14 @@ def cut_short(record: Record) -> Iterator[Record]:
         yield without_the_forgotten(cut)
 
 
-def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
+def _judge_the_forgotten(restores: list[Restore], calls: list[Call], lost: set[str]) -> Iterator[Probe]:
     """Holds each answer of a forgotten time against those that were asked for after its restore."""
     sightings: dict[str, list[tuple[Call, View]]] = defaultdict(list)
-    for call in sorted(record.calls, key=lambda call: call.start):
+    for call in sorted(calls, key=lambda call: call.start):
         for view in call.views:
             sightings[view.id].append((call, view))
-    marked = {e.order for e in record.ledger if _is_mark(e) and forgotten(record.restores, e.at, e.at)}
     for order in sightings.keys() - lost:
-        end = sightings[order][-1][1]
-        for restore in record.restores:
+        for restore in restores:
             told = [view for call, view in sightings[order] if restore.copied_at < call.end < restore.restored_at]
             later = [view for call, view in sightings[order] if call.start > restore.restored_at]
             if not (told and later):
@@ -75,22 +70,25 @@ def _judge_the_forgotten(record: Record, lost: set[str]) -> Iterator[Probe]:
             was = max(told, key=lambda view: view.version)
             rose = all(view.version > was.version or view == was for view in later)
             yield Probe("P6", rose, f"its version went back across a restore: {was}, then {later[0]}")
-            # The providers are all that outlasts a restore, so a cancellation that none has heard of is lost.
-            if was.status in FINAL and (was.status != "cancelled" or order in marked):
-                yield Probe("P6", end.status == was.status, f"it ended otherwise after a restore: {was}, then {end}")
+            same = all((view.total, view.accepted_at) == (was.total, was.accepted_at) for view in later)
+            yield Probe("P19", same, f"it came back with another total or time: {was}, then {later[0]}")
+            if was.status in FINAL:
+                changed = [view for view in later if not _has_ended_as(was, view)]
+                yield Probe("P6", not changed, f"it ended otherwise after a restore: {was}, then {changed[:1]}")
 
 
-def _is_mark(entry: Entry) -> bool:
-    """Whether a cancellation can have left it. A rejection is voided and released too, under a lower try."""
-    return entry.result in UNDONE and (entry.operation == "unbook" or bool(CANCELLING_UNDO.search(entry.key or "")))
+def _has_ended_as(was: View, view: View) -> bool:
+    same = (view.status, view.tracking_number) == (was.status, was.tracking_number)
+    same = same and (was.status != "rejected" or view.reason == was.reason)
+    return same and (was.charge != "charged" or view.charge == "charged")
 
 
 def _unanswered(call: Call) -> Call:
     return call._replace(status=0, code=None, views=[], replayed=False)
 
 
-def _lost_orders(record: Record) -> set[str]:
-    """Those of which neither a client nor a provider had heard before a copy, and one had before its restore."""
+def _newer_than_a_copy(record: Record) -> set[str]:
+    """Orders of which neither a client nor a provider had heard before a copy, and one had before its restore."""
     first: dict[str, float] = {}
     shown = ((view.id, call.end) for call in record.calls for view in call.views)
     for order, at in (*shown, *((entry.order, entry.received) for entry in record.ledger)):
@@ -98,10 +96,33 @@ def _lost_orders(record: Record) -> set[str]:
     return {order for order, at in first.items() if forgotten(record.restores, at, at)}
 
 
-def _units_reserved(entries: list[Entry]) -> Counter[str]:
-    released = {seq for entry in entries if entry.operation == "release" for seq in entry.undone}
-    units: Counter[str] = Counter()
-    for entry in entries:
-        if entry.operation == "reserve" and entry.executed and entry.seq not in released:
-            units.update({line["sku"]: line["quantity"] for line in entry.contents["lines"]})
-    return units
+def _lost_unheard(record: Record, newer: set[str]) -> set[str]:
+    """A call that was turned away has no position, and a look-up names neither the order's key nor its total."""
+    lost = newer - {e.order for e in record.ledger if e.executed or (e.position and e.operation != "lookup")}
+    for call in record.calls:
+        kept = not forgotten(record.restores, call.start, call.end)
+        lost -= {view.id for view in call.views if kept or view.status in FINAL}
+    return lost
+
+
+def _returned(record: Record, newer: set[str]) -> dict[str, Intent]:
+    """The orders that may be and are without a basket. An earlier answer or the card tells what was sent."""
+    views = [view for call in record.calls for view in call.views]
+    bare = newer & {view.id for view in views if view.intent == NO_INTENT}
+    by_number = {intent.number: intent for intent in record.intents}
+    by_card = {intent.body["payment_token"]: intent for intent in record.intents}
+    traces = [(entry.order, by_card.get(entry.contents.get("payment_token"))) for entry in record.ledger]
+    traces += [(view.id, by_number.get(view.intent)) for view in views]
+    return {order: intent for order, intent in traces if intent and order in bare}
+
+
+def _with_baskets(call: Call, returned: dict[str, Intent], intents: dict[int, Intent]) -> Call:
+    """With no basket to compare, a key returns its order whatever is sent under it."""
+    views = []
+    for view in call.views:
+        if view.intent == NO_INTENT and (sent := returned.get(view.id)):
+            view = view._replace(intent=sent.number, digest=digest(sent.body))
+            if call.kind == "place" and intents[call.intent].key == sent.key:
+                call = call._replace(intent=sent.number)
+        views.append(view)
+    return call._replace(views=views)
